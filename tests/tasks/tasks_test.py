@@ -58,6 +58,31 @@ class Redoing(TaskTest):
         (self.folder / "bad-4").unlink()
         self.assertEqual((self.survey(), self.survey(), self.done()), ([4], [], list(range(6))))
 
+    def test_a_list_that_has_missed_the_redoing_counts_for_the_other_tasks_only(self) -> None:
+        self.survey()
+        shutil.copytree(self.folder / "disk", self.folder / "away")
+        (self.folder / "bad-4").touch()
+        self.assertEqual(self.survey("--redo 3-4", 1), [3, 4])
+        (self.folder / "bad-4").unlink()
+        for old in (self.folder / "away").glob("done-tasks-*"):
+            shutil.copy(old, self.folder / "disk")
+        self.assertEqual((self.done(), self.survey(), self.survey()), ([0, 1, 2, 3, 5], [4], []))
+
+    def test_so_does_a_disk_that_was_away(self) -> None:
+        def survey(*disks: str, redo: Sequence[str] = (), status: int = 0) -> list[int]:
+            with Job(len(disks), len(disks), folder=Path(tempfile.mkdtemp(dir=self.folder))) as job:
+                for host, disk in enumerate(disks):
+                    job.launch(host, "run", "--tasks", 6, "--ranks-per-task", 1, "--checkpoint-dir", self.folder / disk, *redo,
+                               program=["sh", "-c", f"echo ran; test ! -e {self.folder}/bad-$HALYARD_TASK"])
+                self.assertEqual([launcher.wait() for launcher in job.launchers.values()], [status] * len(disks))
+                return sorted(int(task) for each in job.launchers.values() for task in re.findall(r"(\d)] ran", each.out))
+
+        survey("a", "b")
+        (self.folder / "bad-4").touch()
+        self.assertEqual(survey("b", redo=["--redo", "3-4"], status=1), [3, 4])
+        (self.folder / "bad-4").unlink()
+        self.assertEqual((survey("a", "b"), survey("a")), ([4], []))
+
     def test_a_list_that_names_no_task_is_refused(self) -> None:
         for tasks in "6", "3-1", "x", "1-":
             run = self.run_script(f"-n 1 --tasks 6 --ranks-per-task 1 --redo {tasks}", "echo ran")

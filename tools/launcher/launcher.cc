@@ -108,7 +108,8 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
     awaits_vote_until_ = now() + std::min(record::kLongestWaitForVote, timing_.startup_timeout / 4);
   note_version(*node_->record());
   // An empty first report would say that this host's disk holds nothing.
-  node_->set_report({.done_earlier = ledger_ ? ledger_->done_earlier(*node_->record()) : record::TaskSet(),
+  node_->set_report({.done_earlier = ledger_ ? ledger_->done_earlier(*node_->record()) : record::DoneTasks(),
+                     .own_redo = ledger_ ? ledger_->own_redo(*node_->record()) : record::Redos(),
                      .doubts_ledger = ledger_ && ledger_->doubts_ledger(),
                      .ledger = ledger_ ? ledger_->ledger_report() : std::nullopt,
                      .store = store_.report()},
@@ -196,7 +197,7 @@ void Launcher::note_version(const Record& record) {
   station_.set_index(self ? self->index : kNoHost, record.shape);
   ledger_ ? ledger_->follow(record) : balance_.follow(record);
   for (const auto& [id, world] : record.worlds)
-    if (world.uses(token_)) worlds_.try_emplace(id, host_, id);
+    if (world.uses(token_)) worlds_.try_emplace(id, host_, id, record.tasks.redos);
 }
 
 record::HostReport Launcher::follow_record() {
@@ -240,6 +241,7 @@ record::HostReport Launcher::follow_record() {
     std::erase_if(worlds_, [](const auto& each) { return each.second.is_over(); });
     ledger_->update(*record);
     report.done_earlier = ledger_->done_earlier(*record);
+    report.own_redo = ledger_->own_redo(*record);
     report.doubts_ledger = ledger_->doubts_ledger();
   }
   report.store = store_.report();

@@ -34,6 +34,25 @@ struct Pool : Leader {
   }
 };
 
+TEST(RedoneTask, ItRunsThoughOnlyALateDiskKnowsOfTheRedo) {
+  Pool pool;
+  DoneTasks old, later;
+  old.done.add(7, 9);
+  later.redos.by_date[100].add(7, 9);
+  later.done.add(8);
+  pool.report(1).done_earlier = old;
+  pool.run_for(1s);
+  ASSERT_EQ(pool.record.tasks.next, 9U);
+  pool.report(2).done_earlier = later;
+  pool.finish(4);
+  for (const WorldId task : {0, 5, 6}) pool.finish(task);
+  ASSERT_FALSE(pool.record.ending);
+  ASSERT_EQ(pool.record.worlds.size(), 1U);
+  pool.finish(7);
+  EXPECT_TRUE(pool.record.ending);
+  EXPECT_EQ(pool.record.tasks.done.text(), "0-8");
+}
+
 TEST(LostTask, ItGetsTheNextFreeSlot) {
   Pool pool;
   pool.lose_task_0();

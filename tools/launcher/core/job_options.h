@@ -50,9 +50,6 @@ struct JobOptions {
   archive::Inputs surveyed_inputs{};  // with tasks, as this host has read them
 
   RankRange block_of(HostIndex host) const { return halyard::block_of(host, ranks, hosts); }
-  bool redoes(uint32_t task) const {
-    return std::ranges::any_of(redo, [&](const auto& range) { return range.first <= task && task <= range.second; });
-  }
   Rank world_ranks() const { return tasks > 0 ? ranks_per_task : ranks; }
   // It does not depend on the placement, so that the rank has the same block of a grid wherever it runs.
   HostIndex home_in_task(Rank rank) const { return rank / block_of(0).count; }

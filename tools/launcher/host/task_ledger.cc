@@ -51,6 +51,7 @@ std::string linked_programs(const std::vector<std::string>& command) {
 
 TaskLedger::TaskLedger(const Host& host, const std::vector<std::string>& command) : host_(host) {
   board().secret_digest = digest(std::as_bytes(std::span(host.settings.secret)));
+  for (const auto& [first, last] : host.options.redo) redone_.add(first, last + 1);
   if (host.options.checkpoint_dir.empty()) return;
   const std::string program = name_of_program(host.processes.spawner.program());
   store::TaskLedger::Survey survey{host.options.ranks_per_task, command,
@@ -60,17 +61,23 @@ TaskLedger::TaskLedger(const Host& host, const std::vector<std::string>& command
   survey.links = linked_programs(command);
   survey.inputs = host.options.surveyed_inputs;
   survey.has_no_input = survey.inputs.empty() && !host.settings.inputs.empty();
-  for (const auto& [first, last] : host.options.redo) survey.redone.add(first, last + 1);
+  survey.redone = redone_;
   ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
 }
 
-record::TaskSet TaskLedger::done_earlier(const Record& record) const {
-  return ledger_ ? record.tasks.news_in(ledger_->found()) : record::TaskSet();
+record::DoneTasks TaskLedger::done_earlier(const Record& record) const {
+  return ledger_ ? record.tasks.news_in(ledger_->found()) : record::DoneTasks();
+}
+
+record::Redos TaskLedger::own_redo(const Record& record) const {
+  record::Redos own;
+  if (!redone_.empty() && !record.tasks.has_own_redo) own.by_date.emplace(host_.options.redone_at, redone_);
+  return own;
 }
 
 std::optional<record::LedgerReport> TaskLedger::ledger_report() const {
   if (!ledger_) return std::nullopt;
-  return record::LedgerReport{has_drain_ ? ledger_->synced() : record::TaskSet(), to_hand_on_};
+  return record::LedgerReport{has_drain_ ? synced() : record::TaskSet(), to_hand_on_};
 }
 
 void TaskLedger::settle_doubts(const Record& record) {
@@ -79,6 +86,7 @@ void TaskLedger::settle_doubts(const Record& record) {
 
 void TaskLedger::follow(const Record& record) {
   if (followed_ == 0) failed_ = record.tasks.failed;
+  if (redos_ != record.tasks.redos) redos_ = record.tasks.redos, next_write_ = {};
   follow_members(record);
   if (speaks_ && ledger_ && ledger_->has_unchecked_tasks() && !std::exchange(has_noted_inputs_, true))
     host_.output.say(
@@ -105,7 +113,7 @@ void TaskLedger::follow_drains(const Record& record) {
     to_hand_on_ = record.tasks.ever_done();
   if (ledger_ && has_drain_ && record.is_keeper(host_.token) &&
       std::ranges::any_of(record.members, [&](const auto& each) { return is_emptied(each.second); }) &&
-      !ledger_->synced().includes(record.tasks.ever_done()))
+      !synced().includes(record.tasks.ever_done()))
     next_write_ = {};
 }
 
@@ -115,7 +123,7 @@ void TaskLedger::tell_store(const Record& record) {
   told_store_ = record.version;
   if (!ledger_) return host_.store.set_record(record);
   Record as_on_disk = record;
-  as_on_disk.tasks.done = ledger_->synced();
+  as_on_disk.tasks.done = synced();
   host_.store.set_record(as_on_disk);
 }
 
@@ -169,7 +177,7 @@ bool TaskLedger::may_write() const {
 void TaskLedger::update(const Record& record) {
   if (ledger_ && now() >= next_write_ && may_write()) {
     next_write_ = now() + std::max(kLedgerInterval, record.hosts * kLedgerIntervalPerHost);
-    ledger_->write(record.tasks.ever_done());
+    ledger_->write({record.tasks.ever_done(), record.tasks.redos});
   }
   announce_done();
   if (told_store_ != record.version && !(ledger_ && ledger_->is_writing())) tell_store(record);
@@ -181,9 +189,9 @@ void TaskLedger::update(const Record& record) {
 void TaskLedger::announce_done() {
   if (!unannounced_.empty()) {
     const bool may_come = ledger_ && ledger_->is_writing();
-    const std::optional<record::TaskSet> synced = ledger_ ? std::optional(ledger_->synced()) : std::nullopt;
+    const std::optional<record::TaskSet> on_disk = ledger_ ? std::optional(synced()) : std::nullopt;
     std::erase_if(unannounced_, [&](record::WorldId task) {
-      if (synced && !synced->contains(task)) return !may_come;
+      if (on_disk && !on_disk->contains(task)) return !may_come;
       host_.output.events().record("task-done {}", task);
       return true;
     });

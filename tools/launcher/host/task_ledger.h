@@ -21,7 +21,8 @@ class TaskLedger {
   // After each pass of the loop.
   void update(const Record& record);
   // For HostReport.
-  record::TaskSet done_earlier(const Record& record) const;
+  record::DoneTasks done_earlier(const Record& record) const;
+  record::Redos own_redo(const Record& record) const;
   bool doubts_ledger() const { return ledger_ && ledger_->has_doubts(); }
   std::optional<record::LedgerReport> ledger_report() const;
   // Throws once it is known that this host's disk is another command's.
@@ -50,7 +51,11 @@ class TaskLedger {
   void post(const Record& record);
   inspect::TaskBoard& board() { return *reinterpret_cast<inspect::TaskBoard*>(board_.data()); }
 
+  record::TaskSet synced() const { return ledger_->synced().since(redos_); }
+
   const Host& host_;
+  record::TaskSet redone_;  // by this job's option
+  record::Redos redos_;     // as in the latest record
   std::optional<store::TaskLedger> ledger_;
   Fd board_file_ = make_memory_file(inspect::TaskBoard::kFileName, sizeof(inspect::TaskBoard));
   Mapping board_{board_file_, Mapping::Access::kReadWrite};

@@ -19,6 +19,23 @@ bool awaits_spares(const Situation& situation) {
          std::ranges::any_of(situation.survey.hosts, has_disk);
 }
 
+// This job's own --redo comes after all that the disks know of.
+std::optional<DoneEarlier> news_of_tasks(const Situation& situation) {
+  const Tasks& tasks = situation.record.tasks;
+  DoneTasks found;
+  for (const auto& [host, seen] : situation.survey.hosts) found.add(seen.report.done_earlier);
+  if (DoneTasks news = tasks.news_in(found); !news.empty()) return DoneEarlier{std::move(news)};
+  for (const auto& [host, seen] : situation.survey.hosts) {
+    if (tasks.has_own_redo || seen.report.own_redo.by_date.empty()) continue;
+    auto [date, redone] = *seen.report.own_redo.by_date.begin();
+    const uint64_t least = tasks.redos.by_date.empty() ? 0 : tasks.redos.by_date.rbegin()->first + 1;
+    DoneEarlier change{.has_own_redo = true};
+    change.tasks.redos.by_date.emplace(std::max(date, least), std::move(redone));
+    return change;
+  }
+  return std::nullopt;
+}
+
 Cause outcome_of_tasks(const Record& record) {
   const Tasks& tasks = record.tasks;
   if (tasks.failed.empty()) return {.exit_status = record.flaw.empty() ? 0 : 1, .text = record.flaw};
@@ -72,7 +89,10 @@ Entry plan_pool(const Situation& situation) {
 std::optional<Cause> TaskPlan::ending(const Situation& situation) {
   const Record& record = situation.record;
   const Tasks& tasks = record.tasks;
-  if (record.worlds.empty() && tasks.next == tasks.count) return outcome_of_tasks(record);
+  // One disk may say that all are done, and another that some are to be redone.
+  if (record.worlds.empty() && tasks.first_unbegun(0) >= tasks.count && !news_of_tasks(situation) &&
+      (tasks.inherited.size() < tasks.count || (record.catalog.surveyed && !awaits_spares(situation))))
+    return outcome_of_tasks(record);
   const auto cut_short = [&](Cause cause) {
     cause.text += fmt::format("; {} of {} tasks are done", tasks.done.size(), tasks.count);
     if (!tasks.failed.empty()) cause.text += ", and these failed: " + tasks.failed.text();
@@ -100,9 +120,7 @@ void TaskPlan::complete(const Situation& situation, Entry& entry, std::map<World
   const Record& record = situation.record;
   for (auto& [id, each] : times) each.yields_to.reset();
   blame_hosts(situation, entry);
-  TaskSet found;
-  for (const auto& [host, seen] : situation.survey.hosts) found.add(seen.report.done_earlier);
-  if (TaskSet news = record.tasks.news_in(found); !news.empty()) return entry.push_back(DoneEarlier{std::move(news)});
+  if (std::optional<DoneEarlier> news = news_of_tasks(situation)) return entry.push_back(std::move(*news));
   if (!record.catalog.surveyed || awaits_spares(situation)) return;
   const auto doubts = [&](const auto& each) { return each.second.report.doubts_ledger && situation.hears(each.first); };
   if (std::ranges::any_of(situation.survey.hosts, doubts)) return;
@@ -130,7 +148,7 @@ void TaskPlan::complete(const Situation& situation, Entry& entry, std::map<World
     entry.push_back(PlaceTask{id, std::move(placement)});
   }
   stuck_ = {};
-  for (WorldId id = record.tasks.next; id < record.tasks.count; id = record.tasks.done.first_missing(id + 1)) {
+  for (WorldId id = record.tasks.first_unbegun(0); id < record.tasks.count; id = record.tasks.first_unbegun(id + 1)) {
     std::vector<Share> placement = room.take();
     if (placement.empty()) return;
     entry.push_back(PlaceTask{id, std::move(placement)});

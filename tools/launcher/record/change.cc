@@ -70,8 +70,9 @@ void carry_out(Record& record, const Open& change) {
 void carry_out(Record& record, const PlaceTask& change) {
   Tasks& tasks = record.tasks;
   if (!record.worlds.contains(change.task)) {
-    HALYARD_ASSERT(change.task == tasks.next);
-    tasks.next = tasks.done.first_missing(change.task + 1);
+    HALYARD_ASSERT(change.task == tasks.first_unbegun(0));
+    if (tasks.reopened.empty()) tasks.next = tasks.done.first_missing(change.task + 1);
+    tasks.reopened = tasks.reopened.within(change.task + 1, TaskSet::kNoEnd);
   }
   World& world = record.worlds[change.task];
   HALYARD_ASSERT(world.waits());
@@ -93,9 +94,8 @@ void carry_out(Record& record, const TaskEnding& ending) {
 }
 
 void carry_out(Record& record, const DoneEarlier& change) {
-  record.tasks.done.add(change.tasks.within(0, record.tasks.count));
-  record.tasks.done_beyond.add(change.tasks.within(record.tasks.count, TaskSet::kNoEnd));
-  record.tasks.next = record.tasks.done.first_missing(record.tasks.next);
+  record.tasks.take_up(change.tasks);
+  record.tasks.has_own_redo |= change.has_own_redo;
 }
 
 void carry_out(Record& record, const Release& change) { record.worlds.at(change.world).stragglers.clear(); }

@@ -51,8 +51,9 @@ struct PlaceTask {
 };
 
 struct DoneEarlier {
-  TaskSet tasks;
-  HALYARD_FIELDS(tasks)
+  DoneTasks tasks;
+  bool has_own_redo = false;
+  HALYARD_FIELDS(tasks, has_own_redo)
 };
 
 // No process of an earlier incarnation is left.

@@ -60,15 +60,66 @@ std::string TaskSet::text() const {
   return fmt::format("{}", fmt::join(words, ", "));
 }
 
+void Redos::add(const Redos& others) {
+  for (const auto& [date, tasks] : others.by_date) by_date[date].add(tasks);
+}
+
+TaskSet Redos::unknown_to(const Redos& others) const {
+  TaskSet unknown;
+  for (const auto& [date, tasks] : by_date) {
+    const auto known = others.by_date.find(date);
+    unknown.add(known == others.by_date.end() ? tasks : tasks.without(known->second));
+  }
+  return unknown;
+}
+
+uint64_t Redos::latest_date_of(WorldId task) const {
+  uint64_t latest = 0;
+  for (const auto& [date, tasks] : by_date)
+    if (tasks.contains(task)) latest = date;
+  return latest;
+}
+
+void DoneTasks::add(const DoneTasks& others) {
+  done = since(others.redos);
+  done.add(others.since(redos));
+  redos.add(others.redos);
+}
+
+WorldId Tasks::first_unbegun(WorldId from) const {
+  const TaskSet left = reopened.within(from, TaskSet::kNoEnd);
+  return left.empty() ? done.first_missing(std::max(from, next)) : left.ranges().begin()->first;
+}
+
 TaskSet Tasks::ever_done() const {
   TaskSet all = done;
   all.add(done_beyond);
   return all;
 }
 
-TaskSet Tasks::news_in(const TaskSet& found) const {
-  TaskSet news = found.within(next, TaskSet::kNoEnd);
-  return news.empty() || ever_done().includes(news) ? TaskSet() : news;
+DoneTasks Tasks::news_in(const DoneTasks& found) const {
+  if (!found.redos.unknown_to(redos).empty()) return found;
+  TaskSet settled;
+  settled.add(0, next);
+  TaskSet news = found.since(redos).without(settled.without(reopened));
+  return ever_done().includes(news) ? DoneTasks() : DoneTasks{std::move(news), found.redos};
+}
+
+void Tasks::take_up(const DoneTasks& news) {
+  const TaskSet redone = news.redos.unknown_to(redos);
+  const TaskSet undone = inherited.without(inherited.without(redone));
+  inherited = inherited.without(undone);
+  done = done.without(undone);
+  done_beyond = done_beyond.without(redone);
+  reopened.add(undone.within(0, next));
+  redos.add(news.redos);
+
+  const TaskSet found = news_in(news).done;
+  inherited.add(found.within(0, count));
+  done.add(inherited);
+  done_beyond.add(found.within(count, TaskSet::kNoEnd));
+  reopened = reopened.without(found);
+  next = done.first_missing(next);
 }
 
 }  // namespace halyard::launcher::record

@@ -37,6 +37,30 @@ class TaskSet {
   HALYARD_FIELDS(ends_)
 };
 
+// The tasks that each job has been told to --redo, by the date of that in Unix seconds.
+struct Redos {
+  std::map<uint64_t, TaskSet> by_date;
+  HALYARD_FIELDS(by_date)
+
+  void add(const Redos& others);
+  TaskSet unknown_to(const Redos& others) const;
+  // Zero if it has never been redone.
+  uint64_t latest_date_of(WorldId task) const;
+  bool operator==(const Redos&) const = default;
+};
+
+// Each of these tasks has been done since all of those redos. The list says nothing of a task whose redo it has missed.
+struct DoneTasks {
+  TaskSet done;
+  Redos redos{};
+  HALYARD_FIELDS(done, redos)
+
+  TaskSet since(const Redos& known) const { return done.without(known.unknown_to(redos)); }
+  void add(const DoneTasks& others);
+  bool empty() const { return done.empty() && redos.by_date.empty(); }
+  bool operator==(const DoneTasks&) const = default;
+};
+
 // A task is done if the status is 0, and is otherwise given up.
 struct TaskEnding {
   WorldId task = 0;
@@ -52,12 +76,20 @@ struct Tasks {
   TaskSet failed;
   std::vector<TaskEnding> failures;  // the latest ones
   TaskSet done_beyond;               // from `count` on, by earlier jobs; this one only hands them on
-  HALYARD_FIELDS(count, ranks, next, done, failed, failures, done_beyond)
+  TaskSet inherited;                 // those of `done` that earlier jobs have done
+  TaskSet reopened;                  // before `next`, but yet to begin, since a redo has come to light
+  Redos redos;
+  bool has_own_redo = false;  // this job's is among those
+  HALYARD_FIELDS(count, ranks, next, done, failed, failures, done_beyond, inherited, reopened, redos, has_own_redo)
+
+  // The first from that one on that is yet to begin, or at least `count`.
+  WorldId first_unbegun(WorldId from) const;
 
   // What the disks are to note.
   TaskSet ever_done() const;
   // What an earlier job's record of done tasks adds to this one. A task that has begun again is left to finish.
-  TaskSet news_in(const TaskSet& found) const;
+  DoneTasks news_in(const DoneTasks& found) const;
+  void take_up(const DoneTasks& news);
 };
 
 }  // namespace halyard::launcher::record

@@ -20,8 +20,17 @@ struct LedgerPage {
   CommandIdentity command{};  // it follows the fields; an upgraded file may name none
   // As in Survey. It comes next, unless the file has been upgraded; a reader ignores whatever comes after it.
   std::optional<std::string> links{};
-  archive::Inputs inputs{};  // they follow the links, unless the file is too old
+  record::Redos redos{};     // they follow the links, unless the file is too old
+  archive::Inputs inputs{};  // and so do these
   HALYARD_FIELDS(format, work, done)
+
+  record::DoneTasks tasks() const { return {done, redos}; }
+  void add(const record::DoneTasks& more) {
+    record::DoneTasks all = tasks();
+    all.add(more);
+    done = std::move(all.done);
+    redos = std::move(all.redos);
+  }
 
   // For notes of the same work.
   CommandIdentity with_links() const {
@@ -48,6 +57,7 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   if (page.format < LedgerPage::kFormat) return LedgerPage{.format = page.format};
   encoding::take(body, page.command);
   if (!body.empty()) encoding::take(body, page.links.emplace());
+  if (!body.empty()) encoding::take(body, page.redos);
   page.inputs = archive::decode_inputs(body);
   return page;
 }
@@ -92,16 +102,16 @@ std::vector<std::filesystem::path> old_ledgers_in(const std::filesystem::path& d
 record::TaskSet done_tasks_in(const std::filesystem::path& directory) {
   for (;;) {
     const auto names = names_in(directory);
-    record::TaskSet done;
+    record::DoneTasks found;
     bool has_missed = false;
     for (const std::string& name : names) {
       if (!is_ledger(name)) continue;
       const Fd file = archive::open_if_there(directory / name);
       has_missed |= !file;
       if (const std::optional<LedgerPage> page = file ? parse_page(archive::read_whole(file)) : std::nullopt)
-        done.add(page->done);
+        found.add(page->tasks());
     }
-    if (!has_missed || names == names_in(directory)) return done;
+    if (!has_missed || names == names_in(directory)) return found.done;
   }
 }
 
@@ -118,9 +128,9 @@ struct TaskLedger::State {
 
   std::mutex mutex;  // for the rest
   std::condition_variable changed;
-  std::optional<record::TaskSet> wanted;
-  std::optional<record::TaskSet> written;  // or the write has failed
-  record::TaskSet synced;
+  std::optional<record::DoneTasks> wanted;
+  std::optional<record::DoneTasks> written;  // or the write has failed
+  record::DoneTasks synced;
   std::vector<std::string> warnings;
   std::string last_error;
   bool closing = false;
@@ -136,7 +146,7 @@ struct TaskLedger::State {
   }
 
   void take_up(const std::string& name, const LedgerPage& earlier) {
-    page.done.add(earlier.done.without(survey.redone));
+    page.add({earlier.done.without(survey.redone), earlier.redos});
     has_unchecked_tasks |= earlier.done != record::TaskSet() && earlier.inputs.empty() && !survey.has_no_input;
     covered.push_back(name);
   }
@@ -198,6 +208,7 @@ struct TaskLedger::State {
     Bytes body = encoding::encode(page);
     encoding::put(body, page.command);
     encoding::put(body, survey.links);
+    encoding::put(body, page.redos);
     std::ranges::copy(archive::encode_inputs(page.inputs), std::back_inserter(body));
     const uint64_t checksum = digest(body);
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
@@ -214,13 +225,13 @@ struct TaskLedger::State {
     for (;;) {
       changed.wait(lock, [&] { return closing || wanted != written; });
       if (closing) return;
-      const record::TaskSet taken = wanted.value_or(record::TaskSet());
+      const record::DoneTasks taken = wanted.value_or(record::DoneTasks());
       lock.unlock();
-      page.done.add(taken);
+      page.add(taken);
       const std::string error = write_page();
       lock.lock();
       written = taken;
-      if (error.empty()) synced = page.done;
+      if (error.empty()) synced = page.tasks();
       if (std::exchange(last_error, error) != error && !error.empty())
         warnings.push_back(fmt::format("cannot record in {} which tasks are done: {}; a later job may run them again",
                                        directory.string(), error));
@@ -246,7 +257,7 @@ TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const
     fail(HALYARD_NO_RESOURCES, "cannot read from {} which tasks are done: {}", directory.string(), error.what());
   }
   if (survey.is_same_work || !survey.may_doubt) state_->settle({});
-  found_ = state_->synced = state_->page.done;
+  found_ = state_->synced = state_->page.tasks();
   thread_ = start_thread("halyard-ledger", [state = state_] { state->run(); });
 }
 
@@ -265,10 +276,10 @@ void TaskLedger::settle(std::span<const SameWork> known) {
   const std::lock_guard lock(state_->mutex);
   HALYARD_ASSERT(!state_->wanted);
   state_->settle(known);
-  found_ = state_->synced = state_->page.done;
+  found_ = state_->synced = state_->page.tasks();
 }
 
-void TaskLedger::write(const record::TaskSet& done) {
+void TaskLedger::write(const record::DoneTasks& done) {
   const std::lock_guard lock(state_->mutex);
   state_->wanted = done;
   if (!state_->last_error.empty()) state_->written.reset();  // so that it is tried again
@@ -280,7 +291,7 @@ bool TaskLedger::is_writing() const {
   return state_->wanted != state_->written;
 }
 
-record::TaskSet TaskLedger::synced() const {
+record::DoneTasks TaskLedger::synced() const {
   const std::lock_guard lock(state_->mutex);
   return state_->synced;
 }

@@ -43,20 +43,20 @@ class TaskLedger {
   // Throws unless this command has followed those.
   void settle(std::span<const SameWork> known);
 
-  const record::TaskSet& found() const { return found_; }
+  const record::DoneTasks& found() const { return found_; }
   // Some of those were done on inputs that were not declared.
   bool has_unchecked_tasks() const;
   // A thread writes it, with all that was found, even if it is empty. One that fails is tried again with the next.
-  void write(const record::TaskSet& done);
+  void write(const record::DoneTasks& done);
   bool is_writing() const;
   // What is safely on the disk.
-  record::TaskSet synced() const;
+  record::DoneTasks synced() const;
   std::vector<std::string> take_warnings();
 
  private:
   struct State;  // the thread shares it, since one that a disk holds up is left behind
 
-  record::TaskSet found_;
+  record::DoneTasks found_;
   std::shared_ptr<State> state_;
   Thread thread_;
 };

@@ -63,15 +63,13 @@ bool keeps_seats(const Record& record, record::WorldId task, Token host) {
 
 }  // namespace
 
-WorldPart::WorldPart(const Host& host, record::WorldId id)
+WorldPart::WorldPart(const Host& host, record::WorldId id, const record::Redos& redos)
     : host_(host),
       id_(id),
       duties_(host.token, id),
       ranks_(host.loop, host.processes, host.settings, *this,
-             host.options.tasks > 0
-                 ? std::optional(
-                       LocalTask{.number = id, .redone_at = host.options.redoes(id) ? host.options.redone_at : 0})
-                 : std::nullopt) {}
+             host.options.tasks > 0 ? std::optional(LocalTask{.number = id, .redone_at = redos.latest_date_of(id)})
+                                    : std::nullopt) {}
 
 WorldPart::Run::Run(WorldPart& part, Start its_start)
     : start(std::move(its_start)),

@@ -31,7 +31,7 @@ struct Circumstances {
 
 class WorldPart final : LocalRanks::Listener {
  public:
-  WorldPart(const Host& host, record::WorldId id);
+  WorldPart(const Host& host, record::WorldId id, const record::Redos& redos);
 
   // To be called after each pass of the loop, and for each version of the record.
   void update(const Record& record, const Circumstances& circumstances);
