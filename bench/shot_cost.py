@@ -41,6 +41,8 @@ def shot(number: int) -> None:
     began = time.perf_counter()
     if is_protected and sys.argv[5] == "object":
         checkpoint = halyard.Checkpoint(state)
+        if hasattr(checkpoint, "mark_repeatable"):
+            checkpoint.mark_repeatable()
         checkpoint.run(lambda first: propagate(range(first, steps), checkpoint))
         checkpoint.close()
     else:

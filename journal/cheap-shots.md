@@ -42,7 +42,7 @@ The host's shared memory with 163 MiB at each of three ranks fell from 1,985 MiB
 
 ## What each change does
 
-1. **No initial state and no snapshot ahead** for a loop inside another: the step from the first column to the second. A restart repeats the outer step, which makes that state again.
+1. **No initial state and no snapshot ahead** for a loop inside another, which [must now declare that](bugs/inner-loop-starts-otherwise.md): the step from the first column to the second. A restart repeats the outer step, which makes that state again.
 2. **A guessed cost in place of the early save,** 2 ms and 10 ms a MiB. It was not timed by itself. A guess that is four times too high only doubles the interval.
 3. **No object at all** in shots that have proved shorter than a second: the first two rows of the last column. An object takes 2.3 ms to make and end on one host, and 10 ms on three that share three busy cores.
 4. **A bare call at most steps:** the last row. `Checkpoint.step` takes 7.5 us, of which the state's checks are 4, and the care for Ctrl-C about 2.5.
@@ -52,7 +52,7 @@ The host's shared memory with 163 MiB at each of three ranks fell from 1,985 MiB
 | Option | Result |
 |---|---|
 | No later loop saves its initial state | No. A program may skip a finished loop, and [then begins the next wrongly](bugs/later-loop-starts-wrong.md). So a loop outside any other keeps that save, unless it is declared empty and no declared file is open. So does one with `interval_steps`, or `will_rejoin`. |
-| Only the first loop in an outer step is spared | Safer, since an inner loop can be skipped too. But every adjoint loop would pay. The changelog names the case. |
+| Only the first loop in an outer step is spared | Safer, since an inner loop can be skipped too. But every adjoint loop would pay. |
 | "Empty" means that the contents do not matter | It costs no `memset`, but a false declaration would show only after a failure. With zeros it shows in every run. |
 | Leave empty entries out of a save | Not built: a part has one size. So a state that is only partly empty gains nothing. |
 | Call the library at every twelfth step | Not built. The watch of time levels compares a step's exchanges across a restart, and the two might have different strides. |
@@ -72,4 +72,4 @@ And a shot's loop could be saved before its sum's digest was, so an optimizer th
 ## Redoing tasks
 
 `--redo` drops the tasks from what the disks say, and gives them its date as a [choice](one-label-one-rule.md), so no older checkpoint fits. A command that edits the lists was the other option.
-It would have to run on every disk, and one that it missed would undo it in silence.
+It would have to run on every disk, and one that it missed would undo it in silence. So at first did [a disk that was away](bugs/redo-and-an-absent-disk.md).

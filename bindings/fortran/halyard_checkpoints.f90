@@ -13,7 +13,7 @@ module halyard_checkpoints
   public :: halyard_checkpoint_wait, halyard_checkpoint_get_info, halyard_checkpoint_info
   public :: halyard_checkpoint_add_input, halyard_checkpoint_track, halyard_checkpoint_changed
   public :: halyard_checkpoint_mark_field, halyard_checkpoint_mark_cells, halyard_checkpoint_mark_alike
-  public :: halyard_checkpoint_mark_empty
+  public :: halyard_checkpoint_mark_empty, halyard_checkpoint_mark_repeatable
   public :: halyard_checkpoint_mark_field_alike
 
   integer, parameter, public :: HALYARD_REDUNDANCY_DEFAULT = 0, HALYARD_REDUNDANCY_COPIES = 1, &
@@ -148,6 +148,12 @@ contains
     character(*), intent(in) :: name
     integer, intent(out), optional :: stat
     call report(c_checkpoint_mark_alike(checkpoint%handle, trim(name)//c_null_char), stat)
+  end subroutine
+
+  subroutine halyard_checkpoint_mark_repeatable(checkpoint, stat)
+    type(halyard_checkpoint), intent(in) :: checkpoint
+    integer, intent(out), optional :: stat
+    call report(c_checkpoint_mark_repeatable(checkpoint%handle), stat)
   end subroutine
 
   ! With no name, all that has been added so far is empty at the start.

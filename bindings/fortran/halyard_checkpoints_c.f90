@@ -82,6 +82,11 @@ module halyard_checkpoints_c
       character(kind=c_char), intent(in), optional :: name(*)
     end function
 
+    integer(c_int) function c_checkpoint_mark_repeatable(checkpoint) bind(c, name='halyard_checkpoint_mark_repeatable')
+      import
+      type(c_ptr), value :: checkpoint
+    end function
+
     integer(c_int) function c_checkpoint_loop(checkpoint, status, step) bind(c, name='halyard_checkpoint_loop')
       import
       type(c_ptr), value :: checkpoint

@@ -20,6 +20,7 @@ class Loop {
                                              .start_again_if_lost = 1};
     must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint_));
     must(halyard_checkpoint_add_input(checkpoint_, "/dev/null"));  // the description stands for them
+    must(halyard_checkpoint_mark_repeatable(checkpoint_));
   }
   Loop(const Loop&) = delete;
 

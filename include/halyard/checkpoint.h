@@ -144,6 +144,8 @@ HALYARD_API halyard_status halyard_checkpoint_mark_alike(halyard_checkpoint chec
 /* Declares that an entry is empty at the start: halyard_checkpoint_loop fills it with zeros when it starts afresh. With
  * NULL, so it is with all the memory that has been added so far. A state that is all empty need not be saved first. */
 HALYARD_API halyard_status halyard_checkpoint_mark_empty(halyard_checkpoint checkpoint, const char* name);
+/* Declares that a restart makes the initial state again, to the bit, so that it need not be saved first. */
+HALYARD_API halyard_status halyard_checkpoint_mark_repeatable(halyard_checkpoint checkpoint);
 
 /* For a large array that changes little, such as one of stored wavefields. A save then copies it only where
  * halyard_checkpoint_changed has said. `name` is as given to halyard_checkpoint_add. Call it before the loop begins. */
@@ -160,7 +162,7 @@ HALYARD_API halyard_status halyard_checkpoint_changed(halyard_checkpoint checkpo
  *
  * The first call resumes from a checkpoint if there is one. Otherwise it gives step 0, and takes the memory as it
  * stands for the initial state. Any loop but the process's first saves that state before it goes on, unless it has no
- * interval_steps, and is inside another loop or starts empty. With will_rejoin every loop does. The second call returns
+ * interval_steps, and is marked empty or repeatable. With will_rejoin every loop does. The second call returns
  * 0 when every member's body has succeeded, with HALYARD_OK in
  * `*status`, or when the work cannot go on, with the reason in `*status`.
  *

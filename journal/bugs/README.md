@@ -14,6 +14,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
+- [A drain waits 10 s for a group that has finished its shot](drain-between-shots.md)
 - [A line that spans a save can be split](unfinished-line-at-a-save.md)
 - [A message that MPI has only queued can hang a job](waits-starve-mpi.md)
 - [A cut that only MPI's RDMA crosses is not noticed](cut-that-only-mpi-crosses.md)
@@ -553,3 +554,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A host that came back just as the job ended missed the end, and failed a minute later](late-spare-misses-the-end.md)
 - [Local files were moved, removed or left unrepaired before any rank had accepted them](files-before-acceptance.md)
 - [A host that came back just before the end missed it](return-at-the-end.md)
+- [After a restart, an inner loop began from another state](inner-loop-starts-otherwise.md)
+- [A disk that was away undid `--redo`](redo-and-an-absent-disk.md)
+- [Long shots that took turns with short ones were never saved](long-shots-taken-for-short.md)

@@ -66,6 +66,8 @@ HALYARD_API halyard_status halyard_private_checkpoint_add_functions(halyard_chec
 /* As halyard_checkpoint_mark_field, for an entry that has one byte for each of the field's elements. */
 HALYARD_API halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint checkpoint, const char* name,
                                                                 halyard_grid grid, int field);
+/* As halyard_checkpoint_step, but a save is due, as for every member it must be. */
+HALYARD_API halyard_status halyard_private_checkpoint_step_and_save(halyard_checkpoint checkpoint, uint64_t step);
 /* Times the steps of a loop that has no checkpoint object, from 0, for the tools. -1 ends the loop. */
 HALYARD_API halyard_status halyard_private_time_step(int64_t step);
 /* Says that the loop's body has been left, perhaps by an exception, so that later objects are not inside it. */

@@ -259,6 +259,10 @@ halyard_status halyard_checkpoint_mark_empty(halyard_checkpoint checkpoint, cons
   });
 }
 
+halyard_status halyard_checkpoint_mark_repeatable(halyard_checkpoint checkpoint) {
+  return guarded([&] { object(checkpoint).checkpoint.memory_to_add_to().mark_repeatable(); });
+}
+
 halyard_status halyard_checkpoint_track(halyard_checkpoint checkpoint, const char* name) {
   return guarded([&] { object(checkpoint).checkpoint.memory_to_add_to().track(&required(name, "name")); });
 }
@@ -292,6 +296,10 @@ halyard_status halyard_private_checkpoint_leave_body(halyard_checkpoint checkpoi
 
 halyard_status halyard_checkpoint_step(halyard_checkpoint checkpoint, uint64_t step) {
   return guarded([&] { object(checkpoint).checkpoint.step(step); });
+}
+
+halyard_status halyard_private_checkpoint_step_and_save(halyard_checkpoint checkpoint, uint64_t step) {
+  return guarded([&] { object(checkpoint).checkpoint.step(step, true); });
 }
 
 halyard_status halyard_checkpoint_restore(halyard_checkpoint checkpoint, uint64_t* step) {

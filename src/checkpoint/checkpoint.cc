@@ -213,11 +213,11 @@ void Checkpoint::take_state(Storage::Loaded& loaded) {
   loaded.buffer = {};
 }
 
-// A restart repeats the whole step of the loop around this one. Of any other earlier work it may skip some, and a
-// declared file's length is state too.
+// Only the program knows: it may draw the state at random, or skip the work that makes it. A declared file's length is
+// state too, unless a loop around this one takes it back.
 bool Checkpoint::is_start_made_again() const {
   if (session_.agent().settings().will_rejoin || options_.interval_steps != 0) return false;
-  return options_.place.names != 0 || (memory_.starts_empty() && !OutputFiles::of_process().is_any_open());
+  return memory_.has_repeatable_start() && (options_.place.names != 0 || !OutputFiles::of_process().is_any_open());
 }
 
 // Collective.
@@ -299,7 +299,7 @@ void Checkpoint::open(Use use) {
   }
 }
 
-void Checkpoint::step(uint64_t step) {
+void Checkpoint::step(uint64_t step, bool is_due) {
   // A program that goes on from any other step would repeat or skip steps, and give a wrong result with no sign of it.
   if (is_open() && restored_step_ && step != *restored_step_ && !session_.is_broken())
     fail(HALYARD_INVALID_ARGUMENT,
@@ -309,7 +309,7 @@ void Checkpoint::step(uint64_t step) {
   restored_step_.reset();
   if (step < present_step_) step_in_hand_.reset();
   const uint64_t interval = options_.interval_steps;
-  make_call(step, true, interval != 0 && step % interval == 0 && step != step_in_hand_);
+  make_call(step, true, is_due || (interval != 0 && step % interval == 0 && step != step_in_hand_));
 }
 
 void Checkpoint::save(uint64_t step) { make_call(step, false, true); }

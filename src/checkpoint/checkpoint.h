@@ -51,7 +51,7 @@ class Checkpoint {
 
   // Returns the step. Only a loop can begin with no checkpoint.
   uint64_t restore(Use use);
-  void step(uint64_t step);
+  void step(uint64_t step, bool is_due = false);
   void save(uint64_t step);
   void wait();
   halyard_checkpoint_info info();

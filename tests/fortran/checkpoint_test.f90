@@ -36,6 +36,7 @@ program checkpoint_test
   if (stat /= HALYARD_INVALID_ARGUMENT) print *, 'WRONG: a change to memory that is not tracked was accepted'
   total = 77
   call halyard_checkpoint_mark_empty(checkpoint, 'total')
+  call halyard_checkpoint_mark_repeatable(checkpoint)
   call halyard_span_begin('set-up')
   call halyard_span_end()
   call halyard_span_end(stat)

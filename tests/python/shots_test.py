@@ -99,7 +99,44 @@ class ChangedModel(Running):
         self.assertEqual(run.stdout, "10.0\n")
 
 
+class InnerStart(Running):
+    def test_a_restart_finds_the_very_state_from_which_an_inner_loop_began(self) -> None:
+        run = self.job(1, """
+            halyard.init(resilient=True)
+            def shot(first):
+                outer.step(0)
+                noise, echo = np.full(1, 1 + halyard.incarnation()), np.zeros(1)  # as if drawn at random
+                forward = halyard.Checkpoint({"noise": noise}, name="forward")
+                forward.run(forward.step)
+                def correlate(first):
+                    for step in range(first, 4):
+                        backward.step(step), backward.wait()
+                        if (halyard.incarnation(), step) == (0, 2):
+                            os.kill(os.getpid(), 9)
+                        echo[0] += noise[0]
+                backward = halyard.Checkpoint({"echo": echo}, name="backward", interval_steps=1)
+                backward.run(correlate)
+                print(echo[0] / noise[0])
+            outer = halyard.Checkpoint({})
+            outer.run(shot)
+            """, "--restarts", 1)
+        self.assertEqual(run.stdout, "4.0\n")
+
+
 class RefusedSums(Running):
+    def test_no_sum_follows_one_that_an_exception_has_left(self) -> None:
+        run = self.job(2, """
+            halyard.init()
+            shots = halyard.Shots(2)
+            def search():
+                try:
+                    shots.sum(lambda number: 1 / number)
+                except ZeroDivisionError:
+                    pass
+            shots.run(search)
+            """, succeeds=False)
+        self.assertIn("catch it inside the shot", run.stderr)
+
     def test_each_mistake_is_named(self) -> None:
         for work, words in {"shots.sum(lambda number, x: x, halyard.rank())": "the ranks differ in the arguments",
                             "shots.sum(lambda number: np.zeros(number + 1))": "results of the same shapes",
@@ -113,8 +150,10 @@ class RefusedSums(Running):
 
 
 SNAPSHOTS = """
-def count_snapshots(state, empty=None, **options):
+def count_snapshots(state, empty=None, is_repeatable=False, **options):
     checkpoint = halyard.Checkpoint(state, **options)
+    if is_repeatable:
+        checkpoint.mark_repeatable()
     if empty is not None:
         checkpoint.mark_empty(*empty)
     before = snapshots()
@@ -148,9 +187,43 @@ class ShortShots(Running):
             """)
         self.assertEqual(run.stdout.strip(), "100" "001" "110" "000")
 
-    def test_an_inner_loop_makes_no_snapshot_unless_it_has_an_interval(self) -> None:
-        run = self.job(1, SNAPSHOTS + "halyard.Checkpoint({}).run(lambda first: [count_snapshots(fresh(), name=f'{steps}', "
-                       "interval_steps=steps) for steps in (0, 100)])", "--restarts", 1)
+    def protected(self, sums: list[tuple[int, int]]) -> str:
+        """Which of these sums, each of one shot with so many steps and seconds, have a checkpoint object."""
+        return self.job(1, f"""
+            halyard.init(resilient=True)
+            clock = [0]
+            time.monotonic = lambda: clock[0]
+            def shot(number, steps, seconds):
+                clock[0] += seconds
+                print(max(len(halyard._job.open_checkpoints) - 1 for _ in shots.steps(steps, {{"u": np.ones(3)}})), end="")
+            shots = halyard.Shots(1)
+            shots.run(lambda: [shots.sum(shot, *each) for each in {sums}])
+            """).stdout.strip()
+
+    def test_long_shots_that_take_turns_with_short_ones_get_objects(self) -> None:
+        self.assertEqual(self.protected([(2, 0), (2, 5)] * 5)[1::2], "00111")
+
+    def test_a_round_that_outlasts_the_interval_is_saved_at_once(self) -> None:
+        run = self.job(2, """
+            halyard.init(resilient=True)
+            clock, saved = [0], []
+            time.monotonic = lambda: clock[0]
+            def shot(number, index):
+                clock[0] += 1e6 * (number == 1 and index >= 3)
+                shots.checkpoint.wait()
+                saved.append(shots.checkpoint.info.saved_step)
+            shots = halyard.Shots(2)
+            shots.run(lambda: [shots.sum(shot, index) for index in range(7)])
+            assert saved[4:] == [4, 5, 6], saved
+            """, "--restarts", 1)
+        self.assertNotIn("restarting", run.stderr)
+
+    def test_a_loop_with_more_steps_than_have_proved_short_gets_an_object(self) -> None:
+        self.assertEqual(self.protected([(2, 0), (2, 0), (9, 5), (2, 0), (9, 5), (3, 0), (3, 0)]), "1011110")
+
+    def test_an_inner_loop_whose_start_is_repeatable_makes_no_snapshot_unless_it_has_an_interval(self) -> None:
+        run = self.job(1, SNAPSHOTS + "halyard.Checkpoint({}).run(lambda first: [count_snapshots(fresh(), None, True, "
+                       "name=f'{steps}', interval_steps=steps) for steps in (0, 100)])", "--restarts", 1)
         self.assertEqual(run.stdout.splitlines(), ["False 1 1", "True 1 1"])
 
     def test_nor_does_a_task_or_a_later_loop_that_starts_all_empty(self) -> None:

@@ -126,6 +126,10 @@ class Checkpoint:
         if not names:
             check(lib.halyard_checkpoint_mark_empty(self._handle, ffi.NULL))
 
+    def mark_repeatable(self) -> None:
+        """Says that a restart makes the initial state again, to the bit, so that :meth:`run` need not save it first."""
+        check(lib.halyard_checkpoint_mark_repeatable(self._handle))
+
     def mark_field(self, name: str, field: Field) -> None:
         """Says that this entry is laid out as the field. The arrays that were given to :meth:`Grid.add_field` need no mark."""
         for array in self._state.arrays_of(name):
@@ -271,6 +275,10 @@ class Checkpoint:
         values = {field.name: getattr(info, field.name) for field in dataclasses.fields(CheckpointInfo)}
         origin = ffi.string(ffi.cast("halyard_origin", info.origin)).removeprefix("HALYARD_ORIGIN_").lower()
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
+
+    def _step_and_save(self, step: int) -> None:
+        self._state.prepare()
+        self._check(private.halyard_private_checkpoint_step_and_save(self._handle, step))
 
     def _steps(self, count: int) -> Iterator[int]:
         """:meth:`run` and :meth:`step` for a ``for`` loop inside another object's work. After a ``break``, call :meth:`_end_steps`."""

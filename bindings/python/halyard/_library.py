@@ -29,6 +29,7 @@ ffi.cdef("void halyard_private_add_flusher(void*); void halyard_private_remove_f
 ffi.cdef("halyard_status halyard_private_checkpoint_create(halyard_group, void*, char**, size_t, halyard_checkpoint*);"
          "halyard_status halyard_private_checkpoint_leave_body(halyard_checkpoint);")
 ffi.cdef("halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint, const char*, halyard_grid, int);")
+ffi.cdef("halyard_status halyard_private_checkpoint_step_and_save(halyard_checkpoint, uint64_t);")
 ffi.cdef("halyard_status halyard_private_time_step(int64_t);")
 ffi.cdef("halyard_status halyard_private_file_release(int);")
 private: Any = _opened

@@ -10,7 +10,6 @@ import operator
 import os
 import pickle
 import time
-from collections import deque
 from types import SimpleNamespace
 from typing import Any, Callable, Iterator, Sequence, TypeVar
 
@@ -30,6 +29,28 @@ Result = TypeVar("Result")
 _TAG = 0x73686f7473
 # A checkpoint object would save nothing in a shorter shot, and takes some milliseconds to make. See journal/cheap-shots.md.
 _SHORT_SECONDS = 1.0
+
+
+class _Lengths:
+    """Guesses from the rounds so far whether a loop is too short to need a checkpoint object. A group's members guess alike."""
+
+    def __init__(self, rounds: int) -> None:
+        self._rounds, self._to_prove, self._wrong_guesses = rounds, 1, 0
+        self._most_short_steps = 0
+        self._most_steps, self._has_guessed = 0, False  # in the round under way
+
+    def needs_object(self, steps: int, is_asked_for: bool) -> bool:
+        is_needed = is_asked_for or self._to_prove > 0 or steps > self._most_short_steps
+        self._most_steps, self._has_guessed = max(self._most_steps, steps), self._has_guessed or not is_needed
+        return is_needed
+
+    def end_round(self, is_long: bool) -> None:
+        if is_long:  # long rounds may take turns with short ones, so each further wrong guess doubles the proof
+            self._wrong_guesses += self._has_guessed
+            self._to_prove = self._rounds << max(self._wrong_guesses - 1, 0)
+        else:
+            self._to_prove, self._most_short_steps = self._to_prove - 1, max(self._most_short_steps, self._most_steps)
+        self._most_steps, self._has_guessed = 0, False
 
 
 class Shots:
@@ -53,7 +74,10 @@ class Shots:
         self._sums, self._first_step, self._is_running = 0, 0, False
         self._finished: list[Checkpoint] = []  # of the latest round, and worth keeping until its results are saved
         self._keeps_any = False  # some rank has those
-        self._were_short: deque[bool] = deque(maxlen=self._rounds)  # the latest rounds, alike at every rank
+        self._chooses_interval = not options.get("interval_steps") and not os.environ.get("HALYARD_REHEARSAL")
+        self._is_overdue = False  # the latest round alone has outlasted that interval
+        self._lengths = _Lengths(self._rounds)
+        self._left_by: BaseException | None = None  # which a shot has raised
         self._number = 0  # of the latest shot
         self._loops: list[Checkpoint] | None = None  # that `steps` has made for the shot under way
         options.setdefault("name", "shots")
@@ -69,6 +93,7 @@ class Shots:
             self._first_step, self._is_running, _job.is_between_shots = first_step, True, True
             try:
                 result = work()
+                self._require_whole_sums()
             finally:
                 self._is_running = _job.is_between_shots = False
             if first_step and self._sums * self._rounds <= first_step:
@@ -84,6 +109,7 @@ class Shots:
         or None for nothing. The ``arguments`` are arrays or numbers, and must have the same bits at every rank. A
         :class:`Checkpoint` that ``shot`` makes for :attr:`group` is closed for it.
         """
+        self._require_whole_sums()
         if not _job.is_between_shots or not self._is_running:
             raise ValueError("call sum in the work that was given to run, and not inside a shot")
         index, self._sums = self._sums, self._sums + 1
@@ -115,16 +141,22 @@ class Shots:
         self._end_loop()
         entries = vars(state) if isinstance(state, SimpleNamespace) else state
         cleared = list(entries) if empty is True else [empty] if isinstance(empty, str) else list(empty or ())
-        if self._were_short and all(self._were_short) and not options and not os.environ.get("HALYARD_REHEARSAL"):
+        if not self._lengths.needs_object(count, bool(options or os.environ.get("HALYARD_REHEARSAL"))):
             for _, array in named_arrays({name: entries[name] for name in cleared}):
                 array[...] = np.zeros((), array.dtype)
             return _timed_steps(count)
         # It may be saved though its sum's arguments are not, so the name must tell it from a loop with others.
         options.setdefault("name", f"shot-{self._number}-loop-{len(self._loops)}-{self._digests[-1].hex()}")
         self._loops.append(Checkpoint(state, group=self.group, **options))
+        self._loops[-1].mark_repeatable()
         for name in cleared:
             self._loops[-1].mark_empty(name)
         return self._loops[-1]._steps(count)
+
+    def _require_whole_sums(self) -> None:
+        if self._left_by:
+            raise RuntimeError("an exception has left a sum, which other groups may still be in; catch it inside the shot, "
+                               "and return a result such as inf") from self._left_by
 
     def _end_loop(self) -> None:
         """For one that the program has left early."""
@@ -142,7 +174,8 @@ class Shots:
                            "itself to the bit, so fix its seeds and keep its options, or start afresh")
 
     def _begin_round(self, step: int) -> None:
-        self.checkpoint.step(step)
+        # The library orders a save some calls ahead, by the pace so far. That may be hours if the rounds have become long.
+        (self.checkpoint._step_and_save if self._is_overdue else self.checkpoint.step)(step)
         if self._keeps_any:
             self.checkpoint.wait()
         while self._finished:
@@ -151,8 +184,12 @@ class Shots:
     def _do(self, shot: Callable[..., Any], number: int, arguments: tuple[ArrayLike, ...]) -> Any:
         earlier, _job.is_between_shots, self._loops = set(_job.open_checkpoints), False, []
         self._number = number
-        with span(f"shot {number}"):
-            result = shot(number, *arguments)
+        try:
+            with span(f"shot {number}"):
+                result = shot(number, *arguments)
+        except BaseException as error:
+            self._left_by = error
+            raise
         self._end_loop()
         _job.is_between_shots, self._loops = True, None
         for made in sorted(_job.open_checkpoints - earlier, key=operator.attrgetter("_serial")):
@@ -166,9 +203,11 @@ class Shots:
     def _add_round(self, result: Any, seconds: float) -> None:
         own = pickle.dumps(_checked(result)) if self.group.member == 0 and result is not None else b""
         with span("sum of the shots"):
-            sizes, kept, is_long = world.allgather([len(own), len(self._finished), int(seconds >= _SHORT_SECONDS)]).T
-            self._keeps_any = bool(kept.any())
-            self._were_short.append(not self._keeps_any and not is_long.any())
+            was_long = seconds >= _SHORT_SECONDS
+            is_overdue = was_long and self._chooses_interval and seconds >= self.checkpoint.info.interval_seconds
+            sizes, kept, is_long, overdue = world.allgather([len(own), len(self._finished), int(was_long), int(is_overdue)]).T
+            self._keeps_any, self._is_overdue = bool(kept.any()), bool(overdue.any())
+            self._lengths.end_round(self._keeps_any or bool(is_long.any()))
             for leader in np.flatnonzero(sizes).tolist():
                 self._total = _plus(self._total, _share(own, leader, int(sizes[leader])))
 

@@ -117,7 +117,9 @@ void KeptMemory::clear_empty_entries() {
   });
 }
 
-bool KeptMemory::starts_empty() const { return !kept_.empty() && std::ranges::all_of(kept_, &Kept::starts_empty); }
+bool KeptMemory::has_repeatable_start() const {
+  return is_marked_repeatable_ || (!kept_.empty() && std::ranges::all_of(kept_, &Kept::starts_empty));
+}
 
 void KeptMemory::require_whole_marks() const {
   for (const Kept& kept : kept_)

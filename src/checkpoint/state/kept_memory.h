@@ -35,8 +35,9 @@ class KeptMemory {
   // That entry, or else every one so far, holds zeros when the loop starts afresh.
   void mark_empty(std::optional<std::string_view> name);
   void clear_empty_entries();
-  // Whether those make up the whole state.
-  bool starts_empty() const;
+  void mark_repeatable() { is_marked_repeatable_ = true; }
+  // It is marked so, or is all empty.
+  bool has_repeatable_start() const;
   // Says what the entry's next bytes are. A section that is held alike takes all the rest.
   void mark(std::string_view name, archive::Section section);
   // Throws if an entry's marks end before it does.
@@ -105,6 +106,7 @@ class KeptMemory {
   // its address, such as a grid's field, and that array must then get the contents of the pointer's role.
   std::vector<Kept> kept_;
   StateFunctions functions_;
+  bool is_marked_repeatable_ = false;
   std::vector<std::shared_ptr<bool>> choices_;
   std::vector<uint32_t> coded_;  // the indices of those that have a codec, in the order of the next compressed copy
   bool is_thorough_ = false;
