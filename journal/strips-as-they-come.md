@@ -51,3 +51,26 @@ With 27 ranks on eight cores and stamped strips, none of these changed the rate,
 
 On 216 machines [the library had cut 12x9x8 blocks, and the twin 12x12x6](second-run-at-size.md#the-solver). That is not why the solver led by so little. With four ranks a host, the library's choice sends 4% less between hosts, in as many strips, by calculation.
 With 27 blocks of each kind on one machine, the stencil and the copies together took 29,800 and 30,700 samples for the cubes, against 29,200 and 32,100. With a tenth more cells it was 35,600 for both.
+
+## Where one machine stands
+
+Three runs on a quiet 32-core EPYC, with 705be7d8 in turns. Ratios are good to 0.03 to 0.1, unless a row says otherwise.
+
+| | Aim | Now | Over 705be7d8 |
+|---|--:|---|---|
+| 27 ranks on eight cores over TCP, of the floor | 1.1 | 0.68, 0.73, 0.70 | 0.99, 0.99, 1.03 |
+| The same, sealed | 0.95 | 0.59, 0.54, 0.56 | 1.06, 1.02, 1.05 |
+| 216 ranks, compression on over off | 0.55 | 0.41, 0.43, 0.43 | |
+| The same, sealed | 0.55 | 0.59, 0.59, 0.60 | |
+| The grid object, over the fastest of 14 ways of its peers in each single round | 1.3 | 0.95, 1.23, 0.89 | 0.80, 1.17, 1.11 |
+| The same, sealed | 1.1 | 0.81, 0.76, 0.80 | 1.08, 1.10, 1.09 |
+| Sixteen imitated hosts, compressed | | | 0.94 ± 0.17, 1.05, 1.04 |
+| 27 ranks on 32 cores: TCP; shared memory | | | 1.03, 0.95, 1.01; 0.97, 1.04, 1.02 |
+| 8 ranks on shared memory, with strips of 64 bytes | | | 1.01, 0.93, 0.94, each ± 0.15 |
+
+By the medians the grid object made 3,580 steps a second, or 2,860 sealed, Open MPI 3,530, MPICH 3,120 and PETSc 3,010.
+The last row may be the price of clearing the counter at each step, which is one more locked instruction in a step of 3 µs.
+
+- **Sealing adds 9% to 27% to a rank's time in the first row's job.** On a Xeon the cipher alone was 96 µs beside a floor of 195, so no library could pass 0.67 of that floor.
+- **Unsealed, the kernel copies as much for us as for the floor:** 85 µs each on the Xeon. With strips of 64 bytes a step took 75 µs against 38, and no function of ours had over 1% of the samples. To pass the floor, a strip would have to cost the kernel less than a bare send and read.
+- Compression on over off is [at the memory's limit](cheaper-exact-strips.md#processor-time).
