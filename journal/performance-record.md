@@ -233,3 +233,15 @@ and [halved strips](halved-strips.md) each bought their speed with some of that.
 **Where the time goes.** The machines are half idle, but their processor time seems to be rationed, and the ranks share it with the tunnel, which charges by the packet. Halyard sends 13% fewer than the
 floor, because halved strips draw few acknowledgements from TCP. That needs packets nearly as large as a strip, and bare sockets could do it too. At `9df24b6` a rank spent 248 µs on a step against the floor's 184, or 289 with
 blocking puts, which must be copied. The halo object's [salvo](batched-sends.md) gained 12% on one set of sixteen, but on this one it was no faster than the blocking puts, which have none. [scale.md](scale-record.md) has these machines' paced runs and faults.
+
+## Earlier versions on small machines
+
+These are medians for versions that did not encrypt. Each machine had two cores and four ranks, and the runs took turns, so compare only within a column. The runs are in the pages [on 490](full-size.md) and [on fewer](step-at-size.md).
+
+| Steps a second, unencrypted | 16 machines, 1% of packets lost | 216 | 490 | 490, 0.1% lost | 490, with 4,096 ranks |
+|---|--:|--:|--:|--:|--:|
+| **Halyard, a wavefield** | **148** | **155** | **78** | **81** | **64** |
+| Bare sockets | 103 | 113 | 57 | 59 | 43 |
+| Bare sockets with strips of 4 KiB | | 266 | 120 | | 104 |
+
+In the last column a machine has eight or nine ranks, and one step in a hundred took over 93 ms.
