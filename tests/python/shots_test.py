@@ -98,6 +98,24 @@ class ChangedModel(Running):
             """, "--restarts", 1)
         self.assertEqual(run.stdout, "10.0\n")
 
+    def test_nor_from_those_of_a_later_loop_when_a_restart_gives_the_earlier_one_an_object(self) -> None:
+        run = self.job(1, """
+            halyard.init(resilient=True)
+            halyard._shots._SHORT_SECONDS = float("inf")
+            shots = halyard.Shots(2, interval_steps=1)
+            def shot(number):
+                u = np.zeros(1)
+                for step in shots.steps(5, {"u": u}):
+                    u += 1
+                for step in shots.steps(5, {"u": u}, **({"interval_steps": 1} if number == 1 else {})):
+                    if (halyard.incarnation(), number, step) == (0, 1, 4):
+                        os.kill(os.getpid(), 9)
+                    u += 100
+                return u[0]
+            print(shots.run(lambda: shots.sum(shot)))
+            """, "--restarts", 1)
+        self.assertEqual(run.stdout, "1010.0\n")
+
 
 class InnerStart(Running):
     def test_a_restart_finds_the_very_state_from_which_an_inner_loop_began(self) -> None:

@@ -79,6 +79,7 @@ class Shots:
         self._lengths = _Lengths(self._rounds)
         self._left_by: BaseException | None = None  # which a shot has raised
         self._number = 0  # of the latest shot
+        self._turn = -1  # of its latest loop, among those with no object too, since a restart may give them one
         self._loops: list[Checkpoint] | None = None  # that `steps` has made for the shot under way
         options.setdefault("name", "shots")
         self.checkpoint = Checkpoint({}, **options)  #: for :meth:`Checkpoint.add_input` and its ``info``
@@ -139,6 +140,7 @@ class Shots:
         if self._loops is None:
             raise ValueError("only a shot may call steps; give this loop to sum")
         self._end_loop()
+        self._turn += 1
         entries = vars(state) if isinstance(state, SimpleNamespace) else state
         cleared = list(entries) if empty is True else [empty] if isinstance(empty, str) else list(empty or ())
         if not self._lengths.needs_object(count, bool(options or os.environ.get("HALYARD_REHEARSAL"))):
@@ -146,7 +148,7 @@ class Shots:
                 array[...] = np.zeros((), array.dtype)
             return _timed_steps(count)
         # It may be saved though its sum's arguments are not, so the name must tell it from a loop with others.
-        options.setdefault("name", f"shot-{self._number}-loop-{len(self._loops)}-{self._digests[-1].hex()}")
+        options.setdefault("name", f"shot-{self._number}-loop-{self._turn}-{self._digests[-1].hex()}")
         self._loops.append(Checkpoint(state, group=self.group, **options))
         self._loops[-1].mark_repeatable()
         for name in cleared:
@@ -183,7 +185,7 @@ class Shots:
 
     def _do(self, shot: Callable[..., Any], number: int, arguments: tuple[ArrayLike, ...]) -> Any:
         earlier, _job.is_between_shots, self._loops = set(_job.open_checkpoints), False, []
-        self._number = number
+        self._number, self._turn = number, -1
         try:
             with span(f"shot {number}"):
                 result = shot(number, *arguments)
