@@ -160,6 +160,7 @@ class RefusedSums(Running):
                             "shots.sum(lambda number: np.zeros(number + 1))": "results of the same shapes",
                             "shots.sum(lambda number: [1.0])": "not list",
                             "shots.sum(lambda number: shots.sum(abs))": "not inside a shot",
+                            "shots.sum(lambda number: len(list(zip(shots.steps(3, {}), shots.steps(3, {})))))": "must run in turn",
                             "shots.steps(3, {})": "only a shot may call steps",
                             "halyard.Checkpoint({})": "only a shot may make a Checkpoint"}.items():
             with self.subTest(work):

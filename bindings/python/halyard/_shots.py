@@ -6,6 +6,7 @@ of the checkpoint is a *round*, in which each group does one shot. Each sum's re
 from __future__ import annotations
 
 import hashlib
+import itertools
 import operator
 import os
 import pickle
@@ -80,6 +81,7 @@ class Shots:
         self._left_by: BaseException | None = None  # which a shot has raised
         self._number = 0  # of the latest shot
         self._turn = -1  # of its latest loop, among those with no object too, since a restart may give them one
+        self._begun_turn = -1  # of the latest that the program has entered
         self._loops: list[Checkpoint] | None = None  # that `steps` has made for the shot under way
         options.setdefault("name", "shots")
         self.checkpoint = Checkpoint({}, **options)  #: for :meth:`Checkpoint.add_input` and its ``info``
@@ -139,6 +141,8 @@ class Shots:
         """
         if self._loops is None:
             raise ValueError("only a shot may call steps; give this loop to sum")
+        if self._begun_turn != self._turn:
+            raise ValueError("a shot's loops must run in turn, and the one before has not begun; give one loop all the state")
         self._end_loop()
         self._turn += 1
         entries = vars(state) if isinstance(state, SimpleNamespace) else state
@@ -146,14 +150,18 @@ class Shots:
         if not self._lengths.needs_object(count, bool(options or os.environ.get("HALYARD_REHEARSAL"))):
             for _, array in named_arrays({name: entries[name] for name in cleared}):
                 array[...] = np.zeros((), array.dtype)
-            return _timed_steps(count)
+            return itertools.chain(self._note_beginning(), _timed_steps(count))
         # It may be saved though its sum's arguments are not, so the name must tell it from a loop with others.
         options.setdefault("name", f"shot-{self._number}-loop-{self._turn}-{self._digests[-1].hex()}")
         self._loops.append(Checkpoint(state, group=self.group, **options))
         self._loops[-1].mark_repeatable()
         for name in cleared:
             self._loops[-1].mark_empty(name)
-        return self._loops[-1]._steps(count)
+        return itertools.chain(self._note_beginning(), self._loops[-1]._steps(count))
+
+    def _note_beginning(self) -> Iterator[int]:
+        self._begun_turn = self._turn
+        yield from ()
 
     def _require_whole_sums(self) -> None:
         if self._left_by:
@@ -185,7 +193,7 @@ class Shots:
 
     def _do(self, shot: Callable[..., Any], number: int, arguments: tuple[ArrayLike, ...]) -> Any:
         earlier, _job.is_between_shots, self._loops = set(_job.open_checkpoints), False, []
-        self._number, self._turn = number, -1
+        self._number, self._turn, self._begun_turn = number, -1, -1
         try:
             with span(f"shot {number}"):
                 result = shot(number, *arguments)
