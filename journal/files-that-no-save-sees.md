@@ -34,7 +34,7 @@ Knowing of a file is the easy half. These right programs must not be blamed, and
 | Fortran opens everything for writing, with no flag for `append` or `rewind` | A file that has not changed is not noted. The runtime cuts one that it writes from the start, so `ftruncate` is watched. It does not cut a stream, which we first guessed wrong, so the old last bytes must also still be there. |
 | Results are appended after the steps, to an earlier job's file | Outside a loop it takes both a date after the save, and the same bytes twice |
 | The set-up writes a heading or its settings again | Only a file that the saved steps have changed can be spoilt by that |
-| Only the last few snapshots are kept | A missing file proves nothing. The set-up must have been seen to empty or remove it, and no later step to write it. |
+| Only the last few snapshots are kept | A missing file proves nothing. [Some rank's set-up](bugs/snapshots-that-another-clears.md) must have been seen to empty or remove it, or its folder be new, and no later step write it. |
 
 "Older than the restart" was first measured from the process's start. A test failed once, and the likely cause is that the old rank's last write fell in the same tick of the files' clock. A new rank can also start before the old ones end.
 So it is now the first tick after the first restore, for which a restart waits up to 4 ms.

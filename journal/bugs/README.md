@@ -9,12 +9,14 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A restart spoils a file whose writer is static, or that a step reads and writes anew](files-at-a-restart.md#files-that-no-save-saw)
+- [One rank cleared the snapshots of the others, and other gaps in the watch on files](snapshots-that-another-clears.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
 
 These can hang or end a job, or cost time:
 
 - [A drain waits 10 s for a group that has finished its shot](drain-between-shots.md)
+- [The watch on files troubled right programs](watch-troubles-right-programs.md)
 - [A line that spans a save can be split](unfinished-line-at-a-save.md)
 - [A message that MPI has only queued can hang a job](waits-starve-mpi.md)
 - [A cut that only MPI's RDMA crosses is not noticed](cut-that-only-mpi-crosses.md)

@@ -117,8 +117,8 @@ uint64_t Checkpoint::restore(Use use) try {
   if (loaded.state && !renews)
     refusing_for_good(session_.agent(), [&] {
       agreement.attempt([&] { resumption.judge(loaded, words.saver); });
-      files_.compare(agreement, loaded.notes, !loaded.recut.empty());
-      agreement.maximum_of_each({});
+      files_.compare(agreement, loaded.notes, !loaded.recut.empty(),
+                     loaded.label && loaded.label->job == session_.launch().job);
     });
   const bool has_grown_from_one = loaded.origin == HALYARD_ORIGIN_MEMORY && loaded.members == 1 &&
                                   group().members().size() > 1 && loaded.state && !renews && loaded.label &&

@@ -20,7 +20,7 @@ const auto library_loaded_at = std::chrono::system_clock::now();
 // It needs no clock, and shows a folder above the file that has been swapped, but only of what this process has opened.
 std::optional<std::filesystem::path> changed_since_opening(const InputListing& listing) {
   for (const std::filesystem::path& path : listing.files()) {
-    OpeningAndPath present;
+    OpeningAndPath<PATH_MAX> present;
     const Fd file(open(path.c_str(), O_PATH | O_CLOEXEC));
     if (!present.look_at(file.get(), Opening::How::kRead)) continue;
     const auto facts = [](const Opening& each) { return std::tuple(each.inode, each.length, each.changed_at); };

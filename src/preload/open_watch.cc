@@ -21,7 +21,7 @@ constinit OpenLog ranks_log;
 void seen(int descriptor, Opening::How how) {
   if (ranks_log.descriptor < 0) return;
   if (is_reader_of_stale_file(descriptor, how)) how = Opening::How::kReadTooSoon;
-  if (OpeningAndPath entry; how != Opening::How::kRead && entry.look_at(descriptor, how)) ranks_log.add(entry);
+  if (how != Opening::How::kRead) with_opening(descriptor, how, [](const auto& entry) { ranks_log.add(entry); });
 }
 
 }  // namespace

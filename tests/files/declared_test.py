@@ -47,7 +47,7 @@ class OneLoop(FilesTest):
             file = declared()
             loop(saving(), lambda step: (print(step, end=" " * 40 * (step > 9 and not halyard.incarnation()) + "\\n", file=file), reach(step, file)))
             """
-        self.program(steps + "file.close(); say(repr(open('report').read()))")
+        self.program(steps + "file.close(); WRITES and say(repr(open('report').read()))")
         self.assertEqual(self.lines(self.job("11"))[-1], repr(numbers(12)))
         self.program(steps + "halyard.finalize(); os._exit(0)")
         self.assert_right(self.job("11"), numbers(12))

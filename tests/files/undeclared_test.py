@@ -1,5 +1,6 @@
 """A file that is not declared is right after a restart, or the job names it and ends with a status of its own."""
 import os
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -115,6 +116,19 @@ class NotInDoubt(Undeclared):
         self.lines(self.job("8"))
         self.assertEqual(self.text("log").count(":7\n"), 4)
 
+    def test_an_input_that_is_open_for_appending_draws_no_warning(self) -> None:
+        for each_step, is_warned_of in ("pass", False), ("print(step, file=file)", True):
+            self.writing("open(name, 'a+')", each_step)
+            (self.folder / "report").write_text("input")
+            status, _, errors = self.outcome(self.job())
+            self.assertEqual((status, "a restart could repeat" in errors), (0, is_warned_of), errors)
+
+    def test_children_are_left_alone_if_no_file_matters(self) -> None:
+        self.writing("None", "os.system('echo $LD_PRELOAD >' + name)")
+        for pattern, is_preloaded in ("*.log", True), ("*", False):
+            self.lines(self.job(HALYARD_IGNORE_FILES=pattern))
+            self.assertEqual("libhalyard-watch" in self.text(), is_preloaded)
+
     def test_an_inherited_descriptor(self) -> None:
         self.writing("open(7, 'a')")
         self.lines(self.start("-c", f"exec {PYTHON} main.py 7>>report 2>>errors", program="sh", options="--restarts 1", DEATHS=8))
@@ -152,6 +166,15 @@ class OpenedBySteps(Undeclared):
         self.assert_in_doubt(self.job("8", REJOIN=1), "the file 'report' has the output of the repeated steps twice")
         self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
         self.assert_in_doubt(self.job(DIRECTORY="saved"), "the file 'report' has the output of the repeated steps twice")
+
+    def test_so_it_is_with_a_path_of_any_length(self) -> None:
+        for bytes_ in 255, 256, 257, 3000:
+            with self.subTest(bytes_):
+                rest = bytes_ - len(f"{self.folder}/")
+                name = ("d" * 199 + "/") * ((rest - 1) // 200) + "f" * ((rest - 1) % 200 + 1)
+                (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
+                self.stepping(f"os.system('echo >>{name}')")
+                self.assert_in_doubt(self.job("8"), f"the file '{name}' has the output of the repeated steps twice")
 
     def test_one_that_the_restart_empties_is_named(self) -> None:
         for words, *parts in [("is shorter", "step == 2 and put('x', 'a')", "put('heading', 'w')"),
@@ -203,6 +226,64 @@ class OpenedBySteps(Undeclared):
             with self.subTest(parts):
                 self.stepping(*parts)
                 self.assert_right(self.job("3 8 11"), expected)
+
+
+class ClearedByAnother(FilesTest):
+    """Rank 1 writes the snapshots."""
+    LOST = "at rank 1, the file 'out/0/u' was written by a saved step, and the restart has emptied or removed it"
+    NEW_FOLDER = "shutil.rmtree('out', ignore_errors=True), os.mkdir('out')"
+
+    def snapshots(self, set_up: str = "pass", before: str = "pass", after: str = "pass", writer: str = "1", name: str = "{step}/u") -> None:
+        shutil.rmtree(self.folder / "out", ignore_errors=True)
+        self.program(f"""
+            import pathlib, shutil
+            if WRITES: {set_up}
+            def advance(step):
+                if halyard.rank() == {writer}:
+                    {before}
+                    path = pathlib.Path(f"out/{name}")
+                    path.parent.mkdir(parents=True, exist_ok=True), path.write_text("x")
+                    {after}
+                reach(step)
+            loop(saving(), advance)""")
+
+    def test_another_ranks_set_up(self) -> None:
+        for set_up in self.NEW_FOLDER, "[each.unlink() for each in pathlib.Path().glob('out/*/u')]", "os.system('rm -f out/*/u')":
+            with self.subTest(set_up):
+                self.snapshots(set_up)
+                self.assert_in_doubt(self.job("8 11"), self.LOST)
+
+    def test_that_of_a_new_job(self) -> None:
+        self.snapshots(self.NEW_FOLDER)
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        self.assert_in_doubt(self.job(DIRECTORY="saved"), self.LOST)
+
+    def test_a_wrapper_that_makes_the_folder_anew(self) -> None:
+        if subprocess.check_output(["stat", "--printf=%W", self.folder]) == b"0":
+            self.skipTest("this file system does not say when a folder was made")
+        for clear in "rm -rf out", "mv out old-$$":
+            with self.subTest(clear):
+                self.snapshots()
+                script = f"if [ $HALYARD_RANK = 0 ]; then {clear}; mkdir out; fi; exec {PYTHON} main.py"
+                self.assert_in_doubt(self.start("-c", script, program="sh", options="--restarts 2", DEATHS="8 11"), self.LOST)
+
+    def test_steps_may_remove_their_own(self) -> None:
+        self.snapshots("open('settings', 'w').close()", after="shutil.rmtree(f'out/{step - 2}', ignore_errors=True)")
+        self.lines(self.job("8 11"))
+        for deaths in "8", "8 11":
+            self.snapshots(before=f"step in (0, 7) and ({self.NEW_FOLDER})")
+            self.lines(self.job(deaths))
+
+    def test_another_rank_may_write_it_again(self) -> None:
+        self.snapshots(self.NEW_FOLDER, writer="int(step < 5)", name="latest")
+        self.lines(self.job("8"))
+
+    def test_the_user_may_take_them_away_between_jobs(self) -> None:
+        self.snapshots()
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        (self.folder / "out").rename(self.folder / "kept")
+        (self.folder / "out").mkdir()
+        self.lines(self.job("7", DIRECTORY="saved"))
 
 
 class PowerCut(FilesTest):

@@ -122,6 +122,21 @@ struct stat facts_of_file(const std::string& name) {
   return facts;
 }
 
+int64_t time_of_making(const std::string& name) {
+  struct statx facts {};
+  if (statx(AT_FDCWD, path_of_file(name).c_str(), 0, STATX_BTIME, &facts) != 0 || (facts.stx_mask & STATX_BTIME) == 0)
+    return 0;
+  return facts.stx_btime.tv_sec * 1'000'000'000 + facts.stx_btime.tv_nsec;
+}
+
+Folder youngest_folder_of(const std::string& name) {
+  Folder youngest;
+  for (size_t end = name.find('/', 1); end != name.npos; end = name.find('/', end + 1))
+    if (const int64_t made_at = time_of_making(name.substr(0, end)); made_at > youngest.made_at)
+      youngest = {name.substr(0, end), made_at};
+  return youngest;
+}
+
 uint64_t local_machine_of(const std::string& name) {
   return archive::is_of_a_local_kind(path_of_file(name)) ? this_machine() : 0;
 }

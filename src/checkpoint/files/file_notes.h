@@ -39,6 +39,9 @@ struct FileNote {
   uint64_t machine = 0;  // see local_machine_of
   uint64_t inode = 0;
 
+  // A file that is written whole needs no `begin`, and keeps there the time of youngest_folder_of.
+  int64_t folders_made_at() const { return static_cast<int64_t>(begin.digest); }
+  void set_folders_made_at(int64_t time) { begin.digest = time; }
   bool has_digest() const { return kind <= Kind::kClosed; }
   bool is_of_steps() const { return kind >= Kind::kOfSteps; }
   // Whether `found` is some other file, since the noted one is on another machine's disk.
@@ -84,6 +87,13 @@ constexpr const char* kNameOfStandardOutput = "/dev/stdout";  // and of any file
 constexpr const char* kNameOfPipesToChildren = "/dev/popen";
 // All zeros if it is missing.
 struct stat facts_of_file(const std::string& name);
+struct Folder {
+  std::string name;
+  int64_t made_at = 0;  // in nanoseconds, or 0 if the file system does not say
+};
+// Of those that exist, and are part of `name`.
+Folder youngest_folder_of(const std::string& name);
+int64_t time_of_making(const std::string& name);
 // This machine, if the file is on a disk of its own. Otherwise 0.
 uint64_t local_machine_of(const std::string& name);
 

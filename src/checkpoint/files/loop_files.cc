@@ -1,5 +1,6 @@
 #include "checkpoint/files/loop_files.h"
 
+#include "checkpoint/files/open_watch.h"
 #include "checkpoint/session/own_work.h"
 #include "checkpoint/session/thresholds.h"
 #include "collective/operations.h"
@@ -34,8 +35,9 @@ std::map<std::string, FileNote> notes_of_all_members(Agreement& agreement, Group
 
 }  // namespace
 
-void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut) {
+void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job) {
   found_ = {};
+  found_.is_of_this_job = is_of_this_job;
   for (const auto& [member, bytes] : saved) {
     std::optional<FileNotes> notes = FileNotes::decode(bytes);
     if (!notes) continue;
@@ -46,6 +48,24 @@ void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved
   if (found_.notes) found_.own = found_.notes->files;
   if (is_recut) share_after_recut(agreement, saved);
   agreement.attempt([&] { files_.compare(session_.agent(), found_, [&] { session_.check(); }); });
+  ask_who_cleared(agreement);
+}
+
+// One rank's set-up may clear the folder that the others write to. Unless a file has gone, this takes the one round
+// that carries the errors.
+void LoopFiles::ask_who_cleared(Agreement& agreement) {
+  uint64_t most = found_.gone.size();
+  agreement.maximum(most);
+  if (most == 0) return;
+  Group& group = session_.group();
+  std::vector<uint64_t> own(most), all(most * group.members().size());
+  std::ranges::transform(found_.gone, own.begin(),
+                         [](const std::string& name) { return key_of_path(path_of_file(name)); });
+  allgather(group, std::as_bytes(std::span(own)), std::as_writable_bytes(std::span(all)));
+  agreement.attempt([&] { files_.mark_emptied_by_set_up(all); });
+  agreement.maximum_of_each(all);
+  for (size_t at = most * group.members().self(); const std::string& name : found_.gone)
+    if (all[at++] != 0) found_.cleared.insert(name);
 }
 
 // Any member may now be the one that opens a file. One of a rank that has gone, which none opens, keeps its tail.

@@ -13,8 +13,8 @@ class LoopFiles {
   LoopFiles(const LoopFiles&) = delete;
   ~LoopFiles() { leave(); }
 
-  // Collective. It leaves an error with the agreement if some file is not as the checkpoint has noted it.
-  void compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut);
+  // Collective. It throws at every member if some file is not as the checkpoint has noted it.
+  void compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job);
   // After that, unless the loop starts from its initial state.
   void restore(uint64_t step);
   void start();
@@ -32,6 +32,7 @@ class LoopFiles {
   enum class Phase : uint8_t { kBeforeAnyCall, kAtFirstStep, kGoneOn };
 
   void share_after_recut(Agreement& agreement, const archive::NotesOfParts& saved);
+  void ask_who_cleared(Agreement& agreement);
 
   const Session& session_;
   OutputFiles& files_ = OutputFiles::of_process();

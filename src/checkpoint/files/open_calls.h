@@ -112,9 +112,10 @@ inline char* put_text_and_number(char* at, const char* text, unsigned number) {
 }
 
 // As it lies in the log, where it ends with its path.
+template <size_t kRoom>
 struct OpeningAndPath {
   Opening opening;
-  char path[PATH_MAX];
+  char path[kRoom];
 
   // False unless it is a regular file with a name.
   bool look_at(int descriptor, Opening::How how) {
@@ -139,6 +140,16 @@ struct OpeningAndPath {
   }
 };
 
+// Visits what `look_at` finds. A signal handler's stack may have no room for the longest path, so only that takes it.
+template <size_t kRoom = 256>
+[[gnu::noinline]] void with_opening(int descriptor, Opening::How how, auto visit) {
+  OpeningAndPath<kRoom> entry;
+  if (!entry.look_at(descriptor, how)) return;
+  if constexpr (kRoom < PATH_MAX)
+    if (entry.opening.path_bytes == kRoom) return with_opening<PATH_MAX>(descriptor, how, visit);
+  visit(entry);
+}
+
 // A memory file of the rank's, in append mode.
 struct OpenLog {
   static constexpr const char* kVariable = "_HALYARD_OPEN_LOG";  // has these three numbers
@@ -148,7 +159,8 @@ struct OpenLog {
   uint64_t inode = 0;
 
   // The descriptor has not outlived an exec, and the program may have closed it. A limit on files' sizes would kill.
-  void add(const OpeningAndPath& entry) const {
+  template <size_t kRoom>
+  void add(const OpeningAndPath<kRoom>& entry) const {
     const size_t bytes = sizeof entry.opening + entry.opening.path_bytes;
     struct stat facts {};
     rlimit limit{};

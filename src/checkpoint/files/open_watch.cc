@@ -33,11 +33,10 @@ struct ForChildren {
   std::string library, log_variable;
 };
 constinit std::atomic<const ForChildren*> for_children = nullptr;  // releases what it points to, which is never freed
-constinit std::atomic<bool> is_watching = false, is_past_set_up = false;
+constinit std::atomic<bool> is_watching = false, is_past_set_up = false, preloads = true;
 constinit std::atomic<StaleReadHandler*> stale_read_handler = nullptr;
 
-OpeningSlot* slot_of(std::string_view path, const Opening* first) {
-  const uint64_t key = digest(std::as_bytes(std::span(path))) | 1;
+OpeningSlot* slot_of(uint64_t key, const Opening* first) {
   for (size_t tries = 0; tries < kMostTriedSlots; ++tries) {
     OpeningSlot& slot = first_openings[(key / 2 + tries) % first_openings.size()];
     uint64_t found = slot.key;
@@ -50,7 +49,7 @@ OpeningSlot* slot_of(std::string_view path, const Opening* first) {
 
 void seen(int descriptor, Opening::How how) {
   using enum Opening::How;
-  if (OpeningAndPath entry; entry.look_at(descriptor, how)) {
+  with_opening(descriptor, how, [=](auto& entry) {
     const ForChildren* const logging = for_children;
     Opening& opening = entry.opening;
     if (StaleReadHandler* const handle = stale_read_handler; handle && is_reader_of_stale_file(descriptor, how)) {
@@ -63,10 +62,10 @@ void seen(int descriptor, Opening::How how) {
     // Fortran opens its input for writing too.
     const bool may_be_read = how == kRead || (how == kWritable && opening.length > 0);
     OpeningSlot* const slot =
-        may_be_read || !is_past_set_up ? slot_of({entry.path, opening.path_bytes}, &opening) : nullptr;
+        may_be_read || !is_past_set_up ? slot_of(key_of_path({entry.path, opening.path_bytes}), &opening) : nullptr;
     if (slot && opening.has_no_old_bytes()) slot->was_emptied = true;
     if (slot && how == kCut) slot->was_cut = true;
-  }
+  });
 }
 
 // Runs `use` on the environment with what a child needs. It is built on the stack, since this may be a child of vfork.
@@ -143,7 +142,7 @@ auto diversions() {
 // It lies beside this library. The loader's list cannot have a path with a space or a colon.
 std::string library_for_children() {
   Dl_info own{};
-  if (dladdr(&is_watching, &own) == 0) return "";
+  if (!preloads || dladdr(&is_watching, &own) == 0) return "";
   std::error_code error;
   std::string path = std::filesystem::canonical(own.dli_fname, error).parent_path() / "libhalyard-watch.so";
   if (access(path.c_str(), R_OK) == 0 && path.find_first_of(" :") == path.npos) return path;
@@ -178,13 +177,17 @@ void watch_opens_of_new_code() {
   if (is_watching) divert_imports(diversions());
 }
 
-std::optional<FirstOpening> first_opening_of(const std::string& path) {
-  const OpeningSlot* const slot = slot_of(path, nullptr);
+uint64_t key_of_path(std::string_view path) { return digest(std::as_bytes(std::span(path))) | 1; }
+
+std::optional<FirstOpening> first_opening_by_key(uint64_t key) {
+  const OpeningSlot* const slot = slot_of(key, nullptr);
   if (!slot || !slot->is_filled) return std::nullopt;
   return FirstOpening{slot->first, slot->was_emptied, slot->was_cut};
 }
 
 void on_stale_read(StaleReadHandler* handler) { stale_read_handler = handler; }
+
+void leave_children_alone() { preloads = false; }
 
 void end_set_up() { begin_open_log(), is_past_set_up = true; }
 

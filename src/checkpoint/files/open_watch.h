@@ -24,7 +24,11 @@ void set_free_watcher(FreeWatcher* watcher);
 struct FirstOpening : Opening {
   bool was_emptied = false, was_cut = false;  // then or later
 };
-std::optional<FirstOpening> first_opening_of(const std::string& path);
+uint64_t key_of_path(std::string_view path);  // never 0
+std::optional<FirstOpening> first_opening_by_key(uint64_t key);
+inline std::optional<FirstOpening> first_opening_of(const std::string& path) {
+  return first_opening_by_key(key_of_path(path));
+}
 
 // It returns false to have the read logged instead. See kByteOfStaleFile.
 using StaleReadHandler = bool(const std::string& path, int descriptor);
@@ -34,6 +38,8 @@ void on_stale_read(StaleReadHandler* handler);
 // on, this process does so too.
 void begin_open_log();
 void end_set_up();
+// Before those two, it keeps the preloaded library out of the children.
+void leave_children_alone();
 // Each that has been logged since the last call, in order.
 void take_openings(FunctionRef<void(const Opening&, const std::string& path)> visit);
 

@@ -181,6 +181,31 @@ void OutputFiles::compare(Agent& agent, Found& found, FunctionRef<void()> check)
   found.matches = declared_.compare(*found.notes, check);
   for (const auto& [name, note] : found.own)
     if (added_.contains(name) && !found.notes->doubts.contains(name)) require_length(name, note);
+  for (const auto& [name, note] : found.own)
+    if (note.kind > FileNote::Kind::kOfSteps && facts_of_file(name).st_size == 0) found.gone.insert(name);
+}
+
+void OutputFiles::mark_emptied_by_set_up(std::span<uint64_t> keys) {
+  const std::lock_guard lock(mutex_);
+  take_log();
+  std::set<uint64_t> logged;
+  for (const std::string& name : emptied_) logged.insert(key_of_path(path_of_file(name)));
+  const bool has_set_up = restores_ == 0 || world_incarnation == first_incarnation_;
+  for (uint64_t& key : keys) {
+    const std::optional<FirstOpening> first = key != 0 ? first_opening_by_key(key) : std::nullopt;
+    key = has_set_up && ((first && first->was_emptied) || logged.contains(key));
+  }
+}
+
+// Between two jobs, the user may well have taken the output away.
+StepFiles::Loss OutputFiles::loss_of(const std::string& name, const FileNote& note, const Found& found) const {
+  StepFiles::Loss loss{.is_gone = found.gone.contains(name)};
+  if (incarnation_ != first_incarnation_ || note.is_changed == 0) return loss;
+  loss.is_by_set_up = is_emptied_by_set_up(name) || found.cleared.contains(name);
+  if (loss.is_by_set_up || !loss.is_gone || !found.is_of_this_job || note.is_elsewhere({})) return loss;
+  if (Folder folder = youngest_folder_of(name); note.folders_made_at() != 0 && folder.made_at > note.folders_made_at())
+    loss.new_folder = std::move(folder);
+  return loss;
 }
 
 bool OutputFiles::is_undeclared(const std::string& name) const {
@@ -202,6 +227,7 @@ void OutputFiles::take_log() {
 
 void OutputFiles::begin_watch(const Agent& agent) {
   const std::lock_guard lock(mutex_);
+  if (std::ranges::count(agent.settings().ignored_files, "*") != 0) leave_children_alone();
   if (!agent.settings().early_set_up) set_up_began_at_ = file_time();
   if (agent.bootstrap().launch().restarts) error_of([] { begin_open_log(); });  // the first loop tries again
   watch_opens_of_new_code();
@@ -261,8 +287,7 @@ uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
     if (note.has_digest() || declared_.is_open(name) || doubts_.is_ignored(name)) continue;
     if (note.is_changed != 0) loops_.at(loop).changed.insert(name);
     if (note.kind > FileNote::Kind::kOfSteps) {
-      step_files_.begin_whole(name, note,
-                              incarnation_ == first_incarnation_ && note.is_changed != 0 && is_emptied_by_set_up(name));
+      step_files_.begin_whole(name, note, loss_of(name, note, found));
       continue;
     }
     if (note.kind == FileNote::Kind::kOfSteps) {
@@ -389,7 +414,8 @@ std::string OutputFiles::warning_about(std::span<const SeenFile> files) {
           "a restart could spoil what goes through a pipe from popen, and the job would then end with status {}; write "
           "that file yourself, or set HALYARD_IGNORE_FILES={}",
           kFileInDoubtStatus, file.name);
-    if ((is_unflushed || (file.note.appends != 0 && file.note.end.length > 0)) && warned_of_.insert(file.name).second)
+    const bool is_added_to = file.note.appends != 0 && file.note.is_changed != 0 && file.note.end.length > 0;
+    if ((is_unflushed || is_added_to) && warned_of_.insert(file.name).second)
       return fmt::format(
           "a restart could {0} output of the file '{1}', and the job would then end with status {2}; open it with "
           "halyard_file_open{3}, or set HALYARD_IGNORE_FILES={1}",

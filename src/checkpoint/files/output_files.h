@@ -34,11 +34,17 @@ class OutputFiles {
     std::optional<FileNotes> notes;       // with what other members have saved of declared files, after a recut
     std::map<std::string, FileNote> own;  // those that this member answers for
     DeclaredFiles::Matches matches;
+    // Of those that steps have written whole: the missing or empty ones, and which of them some member's set-up has
+    // left so.
+    std::set<std::string> gone, cleared;
+    bool is_of_this_job = false;
   };
   bool is_open(const std::string& name);
   bool is_any_open();
   // It changes no file. Throws HALYARD_MISMATCH if one is not as noted.
   void compare(Agent& agent, Found& found, FunctionRef<void()> check);
+  // Turns each key_of_path into whether the set-up of this process has emptied or removed that file.
+  void mark_emptied_by_set_up(std::span<uint64_t> keys);
   // These two return a number that `before_steps` compares. `loop` stands for the checkpoint object.
   uint64_t restore(uint64_t loop, const Found& found);
   uint64_t start_loop(Agent& agent, uint64_t loop);
@@ -83,6 +89,7 @@ class OutputFiles {
   void take_log();
   bool is_undeclared(const std::string& name) const;
   bool is_emptied_by_set_up(const std::string& name) const;
+  StepFiles::Loss loss_of(const std::string& name, const FileNote& note, const Found& found) const;
   bool is_written_anew(const std::string& name, const FileNote& note) const;
   // With a loop, it adds the files of children, and says in each note whether that loop has changed the file.
   std::vector<SeenFile> flush_undeclared(Loop* loop = nullptr);

@@ -17,10 +17,18 @@ void StepFiles::begin(const std::string& name, const FileNote& note) {
                   .appends = note.appends != 0};
 }
 
-void StepFiles::begin_whole(const std::string& name, const FileNote& note, bool is_lost) {
+void StepFiles::begin_whole(const std::string& name, const FileNote& note, Loss loss) {
   File& file = files_.try_emplace(name, File{.number = openings_}).first->second;
   file.is_whole = true;
-  file.is_lost = is_lost || note.kind == FileNote::Kind::kLost;
+  file.is_lost = loss.is_by_set_up || loss.new_folder || note.kind == FileNote::Kind::kLost;
+  file.loss = std::move(loss);
+}
+
+// Another rank has written it again. Or the repeated steps make its folder anew, and so it was they before.
+bool StepFiles::is_loss_harmless(const std::string& name, const File& file) {
+  const std::optional<Folder>& folder = file.loss.new_folder;
+  return (file.loss.is_gone && !file.latest && facts_of_file(name).st_size > 0) ||
+         (folder && time_of_making(folder->name) > folder->made_at);
 }
 
 // Fortran appends with no flag. But a file that is written in place does not grow at the first repeated write, and
@@ -108,11 +116,13 @@ void StepFiles::forget_oldest() {
 }
 
 void StepFiles::look(FileDoubts& doubts) {
-  for (auto& [name, file] : files_)
+  for (auto& [name, file] : files_) {
+    if (file.is_lost && is_loss_harmless(name, file)) file.is_lost = false;
     if (file.found && file.found->opening) {
       const struct stat facts = facts_of_file(name);
       if (facts.st_mode != 0) judge(name, file, facts.st_size, nanoseconds_of(facts.st_mtim), doubts);
     }
+  }
 }
 
 void StepFiles::finish(FileDoubts& doubts) {
@@ -161,9 +171,15 @@ void StepFiles::see_whole_files(uint64_t openings, std::vector<SeenFile>& seen) 
   }
   for (size_t count = 0; count < kMostNotedWholeFiles && !whole.empty(); ++count) {
     const auto each = whole.extract(count % 2 == 0 ? whole.begin() : std::prev(whole.end()));
-    if (facts_of_file(*each.mapped()).st_size > 0)
-      seen.push_back(
-          {.name = *each.mapped(), .note = {.kind = FileNote::Kind::kWhole, .is_changed = each.key() > openings}});
+    const std::string& name = *each.mapped();
+    const std::optional<SeenFile> now = see_closed_file(name);
+    if (!now || now->note.end.length == 0) continue;
+    FileNote note{.kind = FileNote::Kind::kWhole,
+                  .is_changed = each.key() > openings,
+                  .machine = now->note.machine,
+                  .inode = now->note.inode};
+    note.set_folders_made_at(youngest_folder_of(name).made_at);
+    seen.push_back({.name = name, .note = note});
   }
 }
 

@@ -19,10 +19,17 @@ class StepFiles {
     int64_t saved_at = 0;  // the latest restored checkpoint, or 0
   };
 
+  // What a restore finds of a file that a saved step has written whole.
+  struct Loss {
+    bool is_gone = false;
+    bool is_by_set_up = false;           // as some rank has seen
+    std::optional<Folder> new_folder{};  // or else this has taken the place of its own since the save
+  };
+
   void on_opening(const std::string& name, const Opening& opening, bool is_in_loop, const GoingBack&, FileDoubts&);
   // A restore has gone back to `note`.
   void begin(const std::string& name, const FileNote& note);
-  void begin_whole(const std::string& name, const FileNote& note, bool is_lost);
+  void begin_whole(const std::string& name, const FileNote& note, Loss loss);
   // The checkpoint has found it open, so FileWatch judges it.
   void leave_out(const std::string& name) { files_[name] = {.number = openings_}; }
   // Judges what has been done since each file's first opening.
@@ -46,6 +53,7 @@ class StepFiles {
   struct File {
     std::optional<Found> found;
     std::optional<Opening> first, latest;
+    Loss loss{};
     uint64_t number = 0;  // of the latest opening
     bool is_carried = false, appends = false;
     bool is_whole = false, is_made_here = false;  // by some step, and by one of this process
@@ -55,6 +63,7 @@ class StepFiles {
 
   static void judge(const std::string& name, File& file, uint64_t length, int64_t written_at, FileDoubts& doubts);
   static void on_cut(const std::string& name, File& file, const Opening& opening, FileDoubts& doubts);
+  static bool is_loss_harmless(const std::string& name, const File& file);
   void forget_oldest();
   void see_whole_files(uint64_t openings, std::vector<SeenFile>& seen) const;
 
