@@ -71,9 +71,8 @@ Three tests are left out. Two demand the refusal of a component that gfortran pa
 ## gfortran 15 and 16
 
 They leave the span of a `class(*)` array unset, which 12, 13 and 14 set. The `_bytes` calls read it, so they refused good arrays by chance, and **took the wrong bytes** of a pointer to a component.
-Those versions now get the `type(*)` calls, as flang does. With 16, every transfer of `fortran.forms` then moves the right elements. The price is that a type with an allocatable component is not refused.
-Three tests still do not pass with 16. `forms` demands refusals, and finds that a component which a checkpoint has refused is left with a changed descriptor.
-`fields` overruns `cells(0:3)` in a `class` dummy of its own, and passes with other bounds. `sent_types` does not link, and nor does a program of 13 lines with no Halyard in it.
+Those versions now get `type(*)` calls for arrays. With 16, every transfer of `fortran.forms` then moves the right elements. [A page of its own](bugs/fortran-newer-compilers.md) has the price, and what is left.
+`sent_types` does not link with 16, and nor does a program of 13 lines with no Halyard in it.
 
 ## The tests on each toolchain
 
@@ -82,7 +81,7 @@ The quick tier passes on all three, 106 of 106. With CLI11 2.7 that took a fix: 
 | Toolchain | Beyond it | What still fails |
 |---|---|---|
 | glibc 2.28, GCC 12 | 35 tests of files, streams and forks | None |
-| GCC 16, Open MPI 5.0, MPICH 5.0 | Fortran and the launchers | The three above. One case of `launch.OpenMpi` preloads Debian's libpmix into Open MPI 5. Two cases of `launch.ServingPmix` fail with Open MPI 5: it needs `HOME`, and with no `PMIX_` variables it warns and **runs each rank alone.** A third found an empty folder left in 2 runs of 6, and none of 30 since. `pmi.FortranMpich` did not finish. |
+| GCC 16, Open MPI 5.0, MPICH 5.0 | Fortran and the launchers | `sent_types`. One case of `launch.OpenMpi` preloads Debian's libpmix into Open MPI 5. Two cases of `launch.ServingPmix` fail with Open MPI 5: it needs `HOME`, and with no `PMIX_` variables it warns and runs each rank alone, [which now fails the job](bugs/open-mpi-5-runs-alone.md). A third found an empty folder left in 2 runs of 6, and none of 30 since. `pmi.FortranMpich` did not finish. |
 | clang 21, libc++ | 11 tests of files and streams | In `files.FromCxx` an undeclared `ofstream` gives status 65 where GCC's gives 0. `streams.late_writer.cout` hangs, and seems to assume that `cout` takes no lock. |
 
 ## An archive or a conda recipe

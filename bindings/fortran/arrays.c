@@ -37,6 +37,7 @@ int read_layout(const CFI_cdesc_t* array, const size_t* bytes, Layout* layout) {
   layout->bytes = layout->block_bytes = array->elem_len;
   layout->dimensions = 0;
   if (bytes && *bytes == REFUSED_COUNT) return BAD_ARRAY;
+  if (bytes && is_more_than_its_bytes(array)) return refuse(BAD_ARRAY, MORE_THAN_ITS_BYTES);
   if (array->type == CFI_type_other)
     return refuse(BAD_ARRAY, "the type of a polymorphic variable is not known; pass it from inside SELECT TYPE");
   if (array->rank == 0 && array->type == CFI_type_cptr)

@@ -54,6 +54,10 @@ const CFI_cdesc_t* translate(const GfortranDescriptor* own, CFI_cdesc_t* array);
 // Points `view`, which has one more dimension, at the bytes of a class(*) variable. Returns the caller's `count` of
 // them, or REFUSED_COUNT.
 size_t view_as_bytes(void* const* variable, int rank, size_t count, CFI_cdesc_t* view);
+// Whether the descriptor shows a type with an allocatable component or a final procedure, as only flang's can.
+bool is_more_than_its_bytes(const CFI_cdesc_t* array);
+#define MORE_THAN_ITS_BYTES \
+  "a type with an allocatable component or a final procedure is more than its bytes; pass each component by itself"
 
 // Whether a variable's own descriptor, which stands for `array`, is in gfortran's form.
 bool is_gfortran_descriptor(const void* descriptor, const CFI_cdesc_t* array);

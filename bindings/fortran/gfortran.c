@@ -90,10 +90,7 @@ size_t view_as_bytes(void* const* variable, int rank, size_t count, CFI_cdesc_t*
     view->dim[i + 1].extent = extent > 0 ? extent : 0;
     view->dim[i + 1].sm = array->dim[i].stride * (CFI_index_t)element_bytes;
   }
-  if (dynamic->type && dynamic->type->finalize)
-    return refuse_count(
-        "a type with an allocatable component or a final procedure is more than its bytes; pass each component by "
-        "itself");
+  if (dynamic->type && dynamic->type->finalize) return refuse_count(MORE_THAN_ITS_BYTES);
   if (array && count != 0 && (array->span > element_bytes || array->element_bytes != element_bytes))
     return refuse_count(
         "gfortran may misplace a part of each element, such as cells%inner, or a polymorphic array; copy the part to "

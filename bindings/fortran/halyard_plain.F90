@@ -1,50 +1,60 @@
 ! The `_bytes` calls as programs see them. With gfortran they are plain.inc, for each rank, which refuses a type whose bytes
-! are not its value. gfortran 15 and 16 leave the span of a class(*) array unset, so there it would take the wrong bytes.
-! CMake's scanner for makefiles takes every #if for true, so an #ifdef comes first.
+! are not its value. gfortran 15 and 16 leave the span of a class(*) array unset, so there only a scalar can be one.
+! CMake's scanner for makefiles misreads an #if inside an #ifdef, so this comes first.
+#if __GNUC__ >= 15
+#define VARIABLE type(*)
+#define NAMED(name,rank) name/**/_untyped_/**/rank
+#define WITH_NO_COPY bind(c)
+#else
+#define VARIABLE class(*)
+#define NAMED(name,rank) name/**/_/**/rank
+#define WITH_NO_COPY
+#endif
+
 #ifdef __GFORTRAN__
-#if __GNUC__ < 15
-#define SEES_TYPES
-#endif
-#endif
-#ifdef SEES_TYPES
-module halyard_plain_0
-#define OF_RANK(name) name/**/_0
-#define SHAPE
-#include "plain.inc"
-end module
 module halyard_plain_1
-#define OF_RANK(name) name/**/_1
+#define OF_RANK(name) NAMED(name,1)
 #define SHAPE (:)
 #include "plain.inc"
 end module
 module halyard_plain_2
-#define OF_RANK(name) name/**/_2
+#define OF_RANK(name) NAMED(name,2)
 #define SHAPE (:, :)
 #include "plain.inc"
 end module
 module halyard_plain_3
-#define OF_RANK(name) name/**/_3
+#define OF_RANK(name) NAMED(name,3)
 #define SHAPE (:, :, :)
 #include "plain.inc"
 end module
 module halyard_plain_4
-#define OF_RANK(name) name/**/_4
+#define OF_RANK(name) NAMED(name,4)
 #define SHAPE (:, :, :, :)
 #include "plain.inc"
 end module
 module halyard_plain_5
-#define OF_RANK(name) name/**/_5
+#define OF_RANK(name) NAMED(name,5)
 #define SHAPE (:, :, :, :, :)
 #include "plain.inc"
 end module
 module halyard_plain_6
-#define OF_RANK(name) name/**/_6
+#define OF_RANK(name) NAMED(name,6)
 #define SHAPE (:, :, :, :, :, :)
 #include "plain.inc"
 end module
 module halyard_plain_7
-#define OF_RANK(name) name/**/_7
+#define OF_RANK(name) NAMED(name,7)
 #define SHAPE (:, :, :, :, :, :, :)
+#include "plain.inc"
+end module
+
+#undef VARIABLE
+#undef WITH_NO_COPY
+#define VARIABLE class(*)
+#define WITH_NO_COPY
+module halyard_plain_0
+#define OF_RANK(name) name/**/_0
+#define SHAPE
 #include "plain.inc"
 end module
 

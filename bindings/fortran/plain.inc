@@ -1,4 +1,4 @@
-! The calls of halyard_bytes.f90 for data whose shape is declared as SHAPE. halyard_plain.F90 makes a module of this for each rank.
+! The calls of halyard_bytes.f90 for data that is declared as VARIABLE and SHAPE. halyard_plain.F90 makes a module for each rank.
 !
 ! A class(*) dummy comes with a description of its type, which a type(*) one lacks. gfortran says how far apart its elements are
 ! only if its rank is fixed, and forgets that when it is passed on. So the bodies are in plain.c.
@@ -13,7 +13,7 @@
     subroutine OF_RANK(halyard_plain_broadcast)(group, data, bytes, root, stat)
       import
       type(halyard_group), intent(in) :: group
-      class(*), intent(inout), target :: data SHAPE
+      VARIABLE, intent(inout), target :: data SHAPE
       integer(c_size_t), intent(in) :: bytes
       integer, intent(in) :: root
       integer, intent(out), optional :: stat
@@ -24,7 +24,7 @@
     subroutine OF_RANK(halyard_plain_allgather)(group, mine, all, bytes, stat)
       import
       type(halyard_group), intent(in) :: group
-      class(*), intent(in), target :: mine SHAPE
+      VARIABLE, intent(in), target :: mine SHAPE
       type(*), intent(inout), target :: all(..)
       integer(c_size_t), intent(in) :: bytes
       integer, intent(out), optional :: stat
@@ -35,7 +35,7 @@
     subroutine OF_RANK(halyard_plain_put)(target, source, bytes, rank, stat)
       import
       type(*), intent(inout), target :: target(..)
-      class(*), intent(in), target :: source SHAPE
+      VARIABLE, intent(in), target :: source SHAPE
       integer(c_size_t), intent(in) :: bytes
       integer, intent(in) :: rank
       integer, intent(out), optional :: stat
@@ -46,7 +46,7 @@
     subroutine OF_RANK(halyard_plain_put_signal)(target, source, bytes, signal, value, op, rank, stat)
       import
       type(*), intent(inout), target :: target(..)
-      class(*), intent(in), target :: source SHAPE
+      VARIABLE, intent(in), target :: source SHAPE
       integer(c_size_t), intent(in) :: bytes
       integer(c_int64_t), intent(inout), target :: signal
       integer(c_int64_t), intent(in) :: value
@@ -58,7 +58,7 @@
   interface halyard_get_bytes
     subroutine OF_RANK(halyard_plain_get)(destination, target, bytes, rank, stat)
       import
-      class(*), intent(inout), target :: destination SHAPE
+      VARIABLE, intent(inout), target :: destination SHAPE
       type(*), intent(in), target :: target(..)
       integer(c_size_t), intent(in) :: bytes
       integer, intent(in) :: rank
@@ -71,7 +71,7 @@
       import
       type(halyard_halo), intent(in) :: halo
       integer, intent(in) :: edge
-      class(*), intent(in), target :: data SHAPE
+      VARIABLE, intent(in), target :: data SHAPE
       integer(c_size_t), intent(in) :: bytes
       integer, intent(out), optional :: stat
     end subroutine
@@ -82,20 +82,20 @@
       import
       type(halyard_halo), intent(in) :: halo
       integer, intent(in) :: edge
-      class(*), intent(inout), target :: data SHAPE
+      VARIABLE, intent(inout), target :: data SHAPE
       integer(c_size_t), intent(in) :: bytes
       integer, intent(out), optional :: stat
     end subroutine
   end interface
 
   interface halyard_checkpoint_add_bytes
-    subroutine OF_RANK(halyard_plain_checkpoint_add)(checkpoint, name, array, bytes, stat)
+    subroutine OF_RANK(halyard_plain_checkpoint_add)(checkpoint, name, array, bytes, stat) WITH_NO_COPY
       import
       type(halyard_checkpoint), intent(in) :: checkpoint
-      character(*), intent(in) :: name
-      class(*), intent(inout), target :: array SHAPE
+      character(*, c_char), intent(in) :: name
+      VARIABLE, intent(inout), target :: array SHAPE
       integer(c_size_t), intent(in) :: bytes
-      integer, intent(out), optional :: stat
+      integer(c_int), intent(out), optional :: stat
     end subroutine
   end interface
 

@@ -12,6 +12,8 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [One rank cleared the snapshots of the others, and other gaps in the watch on files](snapshots-that-another-clears.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
+- [With gfortran 15 and later, an array's allocatable components go unseen](fortran-newer-compilers.md)
+- [Open MPI 5 runs each rank alone, if a wrapper drops its variables and hides its warning](open-mpi-5-runs-alone.md)
 
 These can hang or end a job, or cost time:
 

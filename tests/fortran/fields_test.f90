@@ -29,8 +29,9 @@ contains
     call new_grid()
   end subroutine
 
+  ! gfortran 16 would index a class(cell) dummy from the lower bound of the actual array.
   subroutine fill(cells)
-    class(cell), intent(inout) :: cells(:)
+    type(cell), intent(inout) :: cells(:)
     integer :: i
     do i = 1, 4
       cells(i)%rho = -i
@@ -39,7 +40,7 @@ contains
   end subroutine
 
   subroutine judge(cells, form, must_work)
-    class(cell), intent(inout) :: cells(:)
+    type(cell), intent(inout) :: cells(:)
     character(*), intent(in) :: form
     logical, intent(in) :: must_work
     integer :: i, wanted(4)

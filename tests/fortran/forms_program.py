@@ -1,11 +1,16 @@
 """Writes a program that gives every form of argument to every call that takes an array.
 
-    forms_program.py FILE
+    forms_program.py FILE [untyped]
+
+`untyped` is for gfortran 15 and later, whose `_bytes` calls take an array as a type(*). They move a part of each element
+rightly. A checkpoint stops the program if the first axis has gaps, which allocatables.f90 tests.
 
 A call must move just the form's six elements, in order. Where the tables say so it must refuse, and change nothing.
 """
 import sys
 from pathlib import Path
+
+UNTYPED = "untyped" in sys.argv[2:]
 
 # What a form is, and so which calls refuse it.
 WHOLE, GAPS, BACKWARDS, PART = "contiguous", "a section with gaps", "one that runs backwards", "a part of each element"
@@ -183,7 +188,7 @@ def trials(as_bytes):
     for call, (refused, statements) in (READS | WRITES).items():
         if as_bytes and "~" not in statements:
             continue
-        if as_bytes and call != "allgather into":
+        if as_bytes and call != "allgather into" and not UNTYPED:
             refused += (PART,)
         statements = statements.replace("~", "_bytes" * as_bytes).replace("#", ", 24_8" * as_bytes)
         statements = statements.replace("return", "exit making")
@@ -193,6 +198,8 @@ def trials(as_bytes):
             if kind == BACKWARDS and call in ("add_field", "add_part", "bind"):  # the library itself takes no such field
                 continue
             if call == "add_part" and form.startswith(("polymorphic", "to_large_part")):  # gfortran miscompiles `alias => X`
+                continue
+            if UNTYPED and as_bytes and call == "checkpoint_add" and (kind in (PART, BACKWARDS) or form == "assumed_shape"):
                 continue
             yield f"{call}{' as bytes' * as_bytes}: {form}", kind in refused, statements.replace("X", form)
 

@@ -34,10 +34,12 @@ contains
     real, target :: table(4, 4)
     call halyard_checkpoint_create(HALYARD_WORLD, checkpoint, name='refusing')
     inners => cells%inner
-    call halyard_checkpoint_add_bytes(checkpoint, 'x', cells%inner, 64_8, stat)
-    call expect_a_refusal('a component of a derived type')
-    call halyard_checkpoint_add_bytes(checkpoint, 'x', inners, 64_8, stat)
-    call expect_a_refusal('a pointer to a component')
+    if (command_argument_count() == 0) then ! with gfortran 15 these stop the program, as allocatables.f90 tests
+      call halyard_checkpoint_add_bytes(checkpoint, 'x', cells%inner, 64_8, stat)
+      call expect_a_refusal('a component of a derived type')
+      call halyard_checkpoint_add_bytes(checkpoint, 'x', inners, 64_8, stat)
+      call expect_a_refusal('a pointer to a component')
+    end if
     call halyard_checkpoint_add_bytes(checkpoint, 'x', cells, sizeof(cells(1)), stat)
     call expect_a_refusal('a count that is not the whole size')
     call halyard_checkpoint_add(checkpoint, 'x', z%im, stat)

@@ -126,7 +126,7 @@ class ServingPmix(LaunchTest):
         self.expect(self.run_job(2, *PROGRAM, "desert", GRACE="0"), 1, "rank 1 exited without finalizing")
 
     def test_ranks_that_a_wrapper_makes_start_alone_are_refused(self) -> None:
-        program = [*SHARED_MEMORY_ONLY, "bash", "-c", 'unset OMPI_MCA_schizo ${!PMIX_*}; TMPDIR=$(mktemp -dp "$0") exec "$@"',
+        program = [*SHARED_MEMORY_ONLY, "bash", "-c", 'unset OMPI_MCA_schizo PMI_FD ${!PMIX_*}; TMPDIR=$(mktemp -dp "$0") exec "$@"',
                    self.folder, BINARY]
         for use in "callback", "launcher":
             job = self.run_job(2, *program, use)
@@ -138,6 +138,14 @@ class ServingPmix(LaunchTest):
         job = self.run_job(2, "bash", "-c", 'unset ${!PMIX_*}; TMPDIR=$0 exec "$@"', self.folder, *PROGRAM, "never")
         self.assertNotEqual(job.wait(), 0, job)
         self.assertEqual(results(job), [])
+
+    def test_the_warning_with_which_open_mpi_5_runs_them_alone_ends_the_job(self) -> None:
+        warn = '[ $HALYARD_RANK != 0 ] || echo "No PMIx server was reachable, but a PMI1/2 was detected."'
+        for rest in "true", "exec sleep 1000":
+            job = self.run_job(2, "sh", "-c", f"{warn} >&2; {rest}", options=["--restarts", 1], GRACE="0")
+            self.expect(job, 1, "rank 0: Open MPI has not found halyard run")
+            self.assertNotIn("restarting", job.err)
+        self.expect(self.run_job(2, "sh", "-c", warn), 0)
 
     def launcher_without_server(self) -> str:
         (self.folder / "bin").mkdir()

@@ -18,6 +18,7 @@ void LocalRanks::look_for_core_dumps(Rank from) {
   auto next = processes_.lower_bound(from);
   for (size_t count = 0; count < kRanksPerCoreDumpCheck && next != processes_.end(); ++count) {
     RankProcess& process = next++->second;
+    refuse_lone_mpi(process);
     process.check_for_core_dump();
     const Duration patience = settings_.startup_timeout / kCoreDumpShareOfStartup;
     if (process.dumping_for() > patience)
@@ -27,6 +28,13 @@ void LocalRanks::look_for_core_dumps(Rank from) {
   }
   from = next == processes_.end() ? 0 : next->first;
   core_dump_check_.set(kCoreDumpCheck, [this, from] { look_for_core_dumps(from); });
+}
+
+void LocalRanks::refuse_lone_mpi(const RankProcess& process) {
+  if (parts_.output.take_lone_mpi(process.pid()))
+    listener_.on_start_failed(process.rank(),
+                              "Open MPI has not found halyard run, so each rank would run alone; a wrapper must pass "
+                              "on the variables PMIX_*");
 }
 
 // The rank counts as having exited, so that the next incarnation can start. The dump goes on.
@@ -93,6 +101,7 @@ void LocalRanks::conclude(RankProcess& process, int wait_status) {
   parts_.children.release(process);
   parts_.output.close(rank, process.pid());
   if (parts_.output.take_lone_rank(process.pid())) process.note_started_alone();
+  refuse_lone_mpi(process);
   const PmiServer::Use pmi = std::max(pmi_.close(rank), pmix().close(rank));
   if (parts_.hooks.on_exit) parts_.hooks.on_exit(rank, process.pid(), wait_status);
   listener_.on_exit(process, wait_status, pmi);

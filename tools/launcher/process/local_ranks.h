@@ -78,6 +78,7 @@ class LocalRanks {
   void start_some();
   void adopt(Spawned& spawned);
   void look_for_core_dumps(Rank from);
+  void refuse_lone_mpi(const RankProcess& process);
   void set_aside(RankProcess& process);
   void abandon(RankProcess& process);
   void on_exit(RankProcess& process, int wait_status);

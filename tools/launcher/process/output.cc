@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kLongestLine = 4 * kMiB;  // a longer one goes out in pieces
 constexpr size_t kMostQueued = 4 * kMiB;
+// Open MPI 5 has no setting that forbids such a start, and tells nobody else.
+constexpr std::string_view kLoneMpiWarning = "No PMIx server was reachable, but a PMI1/2 was detected.";
 
 }  // namespace
 
@@ -124,8 +126,12 @@ size_t Output::read(Key key) {
 
   const std::string_view fresh(buffer, count);
   const size_t whole = fresh.rfind('\n') + 1;  // zero if there is no newline
-  if (whole > 0)
-    forward(source.author, key.stream, std::exchange(source.unfinished, {}).append(fresh.substr(0, whole)));
+  if (whole > 0) {
+    std::string lines = std::exchange(source.unfinished, {});
+    lines += fresh.substr(0, whole);
+    if (key.stream == Stream::kError && lines.find(kLoneMpiWarning) != std::string::npos) lone_mpis_.insert(key.pid);
+    forward(source.author, key.stream, lines);
+  }
   source.is_begun &= whole == 0;
   source.unfinished += fresh.substr(whole);
   if (source.unfinished.size() > kLongestLine) forward(source.author, key.stream, std::exchange(source.unfinished, {}));

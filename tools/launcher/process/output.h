@@ -29,6 +29,8 @@ class Output {
   void close(Rank rank, pid_t pid);
   // As LoneRanks::take, after that.
   bool take_lone_rank(pid_t pid) { return lone_ranks_.erase(pid) > 0; }
+  // Whether its standard error has had Open MPI 5's warning that it starts each rank alone. It is said once.
+  bool take_lone_mpi(pid_t pid) { return lone_mpis_.erase(pid) > 0; }
   // A line from the launcher itself. It goes into the event log too.
   void say(std::string_view text);
   // The same with no prefix, and only to the standard error.
@@ -120,6 +122,7 @@ class Output {
   std::map<Key, Source> sources_;
   std::map<Key, uint64_t> closed_early_;  // the bytes from each source that has ended before its rank
   std::set<pid_t> lone_ranks_;
+  std::set<pid_t> lone_mpis_;
   std::map<Stream, Author> mid_line_;  // whose line each stream has been left in the middle of
 };
 
