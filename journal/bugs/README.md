@@ -71,6 +71,7 @@ These can hang or end a job, or cost time:
 - [What a PE becomes by `exec` cannot join a job, and its error is a crash](shmem-leaving-the-job.md)
 - [MPICH 4's abort of a lone rank before `halyard_init` restarts the job](lone-mpich-abort.md)
 - [An early crash ends the seismic example's next job on used disks](seismic-refuses-its-next-shot.md)
+- [Two needless refusals: a second `Shots`, and a recut of entries in another order](needless-refusals.md)
 
 ## Closed as limits
 
@@ -107,6 +108,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A shot's loop took another's checkpoint](loops-of-a-shot.md)
 - [Heavy damage to the launchers' packets stalled a save, and cost a healthy host its ranks](flips-stall-a-save.md)
 - [A flipped bit gave a wrong result, and anyone on the path could read and write a rank's memory](traffic-can-be-changed.md)
 - [Waiting tasks whose only disk was lost started afresh in silence](waiting-tasks-start-afresh.md)
