@@ -6,7 +6,7 @@ The runs were spread over 6ffd8f99, 5d9360ad, 08d734b0, 47bac832 and, for the la
 
 ## What it found
 
-The 80 runs under faults found nothing. All five findings came from reading the newest code, and then writing one of 45 short programs that use two features together.
+The 80 runs under faults found nothing. All the findings came from 45 short programs that use two features together. The worst was first seen by reading the newest code.
 
 | Finding | State |
 |---|---|

@@ -1,6 +1,6 @@
 # A shot's loop took another's checkpoint
 
-**Found by** [the half-way check](../half-way-check.md), by reading. Each case gave a wrong sum with status 0 after one restart.
+**Found by** [the half-way check](../half-way-check.md). Each case gave a wrong sum with status 0 after one restart.
 
 | Case | Cause | Fix | Test |
 |---|---|---|---|
