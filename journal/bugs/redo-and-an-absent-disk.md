@@ -11,6 +11,6 @@ A job that inherits all its tasks now waits for the disks and the early spares, 
 
 Dates on single tasks were the other option. They need the machines' clocks to agree, and would break up the ranges.
 
-**Tests.** Two cases of `tasks.Redoing`, which failed before the fix, and `RedoneTask` in the record's rules for the late disk.
+**Tests.** Two cases of `tasks.Redoing`, of which one was seen to show the bug before the fix, and `RedoneTask` in the record's rules for the late disk.
 
 **What no rule can do.** A job that has none of the redoing job's disks cannot know of it.
