@@ -41,3 +41,20 @@ These still run only without relays.
 
 `halyard_known_bug` now takes one command and two endings for it, `TRIGGER` and `CONTROL`. The control runs first, and must pass. A filter that matches no test counts as no pass.
 Naming another test as the control was considered. That would cost no time, but nothing would tie the two together when one is run alone.
+
+## The changes from 2acd4bdf to ac67757c
+
+A model that wrote none of them read these, and ran nothing. The last two rows are another's reading.
+
+| Test | Verdict | Why |
+|---|---|---|
+| The judge of `Places` | Follows a changed rule, and is stricter on branches that were left | It at first allowed a refusal beside a whole ancestor, which a5289890 ended. Any error still counts as a refusal. |
+| `fortran.Output`, `files.FromFortran`, the store simulator's reply for other ranks | Stricter | The asynchronous unit is back, and cases were added. |
+| The balance simulator's two bounds | Stricter | 0.92 is 0.94, and 0.93 is 1.0. The aim of the first was 0.95. |
+| `balance.DearEnds`, `balance.GoingBack` | The same assertions, with cores of their own | They measure a real pace. |
+| `checkpoint.CompressedSnapshots` | As strict | One level was minus the other, which the new coder predicts, so it is now noise of its own. It no longer covers `add_grid`. |
+| `files.OneLoop` | As strict | Only the writer reads the file back. The other rank's read raced with the close. |
+| An inner loop that makes no snapshot, in `shots_test.py` | Follows a changed rule | The loop is now marked as repeatable, and a new test has the unmarked one. |
+| `fortran.sent_types`, the tests of `_Fork` | Weaker on other toolchains only | gfortran 16 cannot link the first, and glibc 2.28 lacks the second. |
+| `fortran.forms`, `fortran.kept_types` | Weaker from gfortran 15 on | Refusals that now stop the program are left to `fortran.allocatables`, which has two forms of them. |
+| `fortran.fields`, `launch.ServingPmix` | As strict | The test's own procedures take no polymorphic dummy, and the wrapper drops one more variable. |

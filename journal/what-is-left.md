@@ -9,17 +9,25 @@ Every one needed two features together: rounding with a resizing or with other h
 
 Two changes for speed broke the compressed checkpoints of formats 3 and 4, each by itself, and only the whole of CI showed it. The codec's format is a stored one.
 
+Later users tried the inversion and the watching of files, and [one checked the promises](half-way-check.md). They found five more wrong results, all within hours of the code's writing, and one came from another's fix.
+A saving that was made by default, of an inner loop's first state, [broke a released program](bugs/inner-loop-starts-otherwise.md). It is now declared.
+
+## Wrong results
+
+The README lists them. Most are undeclared files that steps change in ways that the library does not see. The next are with gfortran 15 and Open MPI 5, which CI does not run.
+No outside user has tried `--balance` since its policy changed, nor the archive, nor these last fixes.
+
 ## The step
 
-- Sealing raw strips costs 20 to 51%, and keeps 27 ranks on eight cores at 0.65 of the floor. [The cipher](which-cipher.md) has not run on Arm.
+- Today's data path has not been shown to make more steps than the one before it on real machines. Sealing raw strips costs 9 to 27%, and [27 ranks on eight cores make 0.54 to 0.59 of the floor](strips-as-they-come.md#where-one-machine-stands). [The cipher](which-cipher.md) has not run on Arm.
 - [A slow step under loss](packets-in-a-slow-step.md) still draws acknowledgements and probes. Batches for each host have not been tried with eight ranks on a host.
 - [A cheaper checksum](cheaper-exact-strips.md) could serve on the wire alone.
-- The loss at 0.1% has not been timed on quiet machines. The leading launcher takes more of its core as the job grows.
+- The loss at 0.1% has not been timed on quiet machines.
 
 ## Failures
 
 - **A save costs 0.14 s on 128 machines, and 0.9 s with 64 MiB on each rank.** [88% useful needs 0.08 s, and 80% with 64 MiB needs 0.4 s](save-at-size.md#what-stands-in-the-way).
-- [3,920 ranks have run](where-the-time-goes.md), and that page says what stands in the way. Nothing has run with fifty real hosts lost.
+- [3,920 ranks have run](where-the-time-goes.md), and that page says what stands in the way. That run predates the three-axis coder and the slow step's packets, and its checksum was compared only through the first two faults. Nothing has run with fifty real hosts lost.
 - [Large saves](large-saves.md): the second save is no faster, new ranks wait 0.8 s for old ranks' memory, and disks are not written directly.
 - [Rebuilding](waves.md) 1 GiB takes 2.3 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
 - The model of 10,000 hosts leaves out processor time and the table of endpoints.
@@ -33,13 +41,17 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 ## Checkpoints
 
 - The store simulator's `Life` seed 203000063 [keeps a partial save](who-owns-a-file.md#what-is-left) that it cannot prove unfinished. That costs only room.
+- `Places` seed 354 is [refused beside a whole ancestor](bugs/damaged-choice-gave-way.md).
+- A saturated host is relieved of its shards by its own free memory, and its stand-in's is not asked. No test has hosts of unequal memory.
 
 ## Tests that are weaker, or cover less
 
 - The harness sets `HALYARD_INPUTS=/dev/null`, so the fault suites never meet the mark of a finished job. The audit's clients ignore their own logs.
 - Two ranks' lines may split at a save.
 - `SecondPath.IsNotUsedUnderHeavyLoss` has 1% of loss where its forerunner had 0.1%, since light loss now does use the second path.
-- `.ci/run --all` has not run, and `tests/measured-use.tsv` lacks the new tests. Devito's tests have not run.
+- `.ci/run --all` has not run. `tests/measured-use.tsv` was made on a busy machine, and without the tests that only `--all` runs.
+- `tests/resize/balanced_test.py` is run by hand, since it depends on a measured pace. So do `balance.DearEnds` and `GoingBack`, which are in CI and fail on an overloaded machine.
+- [The manual](the-manual.md) has 41,000 words, against an aim of 24,000.
 
 ## Scripts of older bugs that now need a setting
 
