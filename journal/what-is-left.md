@@ -9,7 +9,7 @@ Every one needed two features together: rounding with a resizing or with other h
 
 Two changes for speed broke the compressed checkpoints of formats 3 and 4, each by itself, and only the whole of CI showed it. The codec's format is a stored one.
 
-Later users tried the inversion and the watching of files, and [one checked the promises](half-way-check.md). They found five more wrong results, all within hours of the code's writing, and one came from another's fix.
+Later users tried the inversion and the watching of files, and [one checked the promises](half-way-check.md). Each found wrong results with status 0, and one of those came from another's fix.
 A saving that was made by default, of an inner loop's first state, [broke a released program](bugs/inner-loop-starts-otherwise.md). It is now declared.
 
 ## Wrong results
