@@ -54,6 +54,7 @@ program allocatables
     if (what == 'part') call halyard_checkpoint_add_bytes(checkpoint, 'part', cells%inner, 48_8, stats(1))
     if (what == 'pointer') call halyard_checkpoint_add_bytes(checkpoint, 'part', inners, 48_8, stats(1))
     call expect(stats(1) == HALYARD_BAD_ARRAY .and. nint(cells(1)%before) == 3, 'a part is refused, and its array stays')
+    deallocate (cells)
   case default
     error stop 2
   end select
