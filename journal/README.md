@@ -152,6 +152,7 @@ describe the old one, which commit d20d084 has.
 | [fields](fields.md) | How does a job resume on other ranks, and how is a whole field moved? |
 | [balancing](balancing.md) | Which blocks suit uneven cells and uneven machines? |
 | [when-to-balance](when-to-balance.md) | Why did no real job move, and which of a noisy machine's measurements can be believed? |
+| [same-blocks-other-shares](same-blocks-other-shares.md) | Can slow hosts get fewer ranks with no bit changed, and does that gain? |
 | [resizing](resizing.md) | How does a running job get other ranks, hosts and blocks, and what does that cost? |
 | [command-identity](command-identity.md) | When is saved work this command's own? |
 | [one-label-one-rule](one-label-one-rule.md) | Which checkpoint does a job take, and which may it remove, wherever they lie? |
