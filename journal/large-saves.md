@@ -86,3 +86,79 @@ Of the launchers' time, 48% is now the kernel, nearly all TCP. Copies are 14%, t
 
 Half of a restart's 1.6 s is decoding. The other half is the kernel freeing the old ranks' own arrays: first the killed rank's, and then the others'. A process closes its files only after that, so a new rank that started sooner could meet the old one's locks.
 A rank with many cores could code its columns in several threads. Neither was tried.
+
+## On a quiet machine
+
+All the above was timed beside other work. These runs had eight cores of an otherwise idle virtual machine, a Zen 3 with AVX2, whose host has other tenants. Each series had a fresh machine.
+**[The patch](trials/fewer-copies-in-a-save.patch) is not in the product yet:** it came after the last whole run of the tests. There were four runs of each build in turn, with three saves in each. The table has medians and ranges.
+
+| 1 GiB on each of six hosts | Without the patch | With it | Target | The hardware |
+|---|---|---|--:|---|
+| Until it is saved, s | 3.8 (2.6 to 8.0) | 3.2 (2.8 to 3.7) | About 2 | Six TCP streams of 1 GiB: 0.93 |
+| The third saves alone | 3.4 (2.6 to 3.8) | 3.25 (2.8 to 3.4) | | |
+| Processor seconds for each GB | 2.7 (2.0 to 5.3) | 2.2 (1.9 to 2.6) | 1.5 | TCP: 0.84 for each GB sent |
+| The third saves alone | 2.4 (2.0 to 2.7) | 2.2 (1.9 to 2.3) | | |
+| Peak memory, in states | 3.11 | 3.11 | 3.3 | |
+| Restored after a killed rank, beyond the set-up, s | 1.25 (1.1 to 1.7) | 1.2 (1.1 to 1.3) | 1 | |
+| A lost host's shards are whole, s | 0.94 (0.84 to 1.00) | 0.84 (0.79 to 0.90) | 0.6 | One stream of as many bytes: 0.30 |
+
+Only the memory meets its target. The ranges overlap, and the 6.3 and 8.0 s were in the machine's very first run, so trust the next table more than the difference here.
+On another machine the six streams took 1.22 s and the one 0.50, and the unpatched build saved in 2.8 to 3.5 s and rebuilt in 1.07. So rebuilding takes 2.1 to 3.1 times TCP's time, by the machine.
+
+### What each change gains
+
+Copies were 30% of the launchers' time here, twice their share on the Zen 5. Our first trial, with one job for each variant, showed nothing: the same build took 1.3 to 3.4 s for each GB.
+So one job drew a variant afresh for each save, from a word in a shared file. These are means of twelve saves of 275 MB on each host, with standard errors.
+
+| | Launchers' s for each GB | From the snapshot until saved, s |
+|---|--:|--:|
+| As it was | 2.10 ± 0.06 | 1.10 ± 0.03 |
+| Only: a message is encrypted from where it lies | 2.02 ± 0.11 | 1.06 ± 0.05 |
+| Only: a shard's blocks are made straight in their message | 2.08 ± 0.08 | 1.08 ± 0.04 |
+| Only: the holder reads them in the message that has arrived | 2.03 ± 0.07 | 1.05 ± 0.04 |
+| Only: the holder keeps them with non-temporal stores | 2.04 ± 0.05 | 1.07 ± 0.02 |
+| **All four** | 1.86 ± 0.07 | 1.01 ± 0.03 |
+| **And pieces of 1 MiB, in place of 256 KiB** | 1.69 ± 0.05 | 0.99 ± 0.03 |
+| All four, and pieces of 80 KiB | 2.10 ± 0.07 | 1.09 ± 0.03 |
+| All four, and no new copy of what a full socket has refused | 1.92 ± 0.06 | 1.02 ± 0.03 |
+
+No single copy stands out from the noise, and together they gain 12%, where the profile had promised about 20%. We think that much of a copy's time is the first touch of bytes from another core, which just passes to the next reader.
+Longer pieces gain as much in five lines. They were not tried on a real network, where a burst could delay strips, so a shard of up to 8 MiB keeps its short ones, and so does a link that damages. Windows of 1 and 16 MiB gained nothing, in one run each.
+
+With the patch the second save is like the first and the third. Its slowness was presumably the fresh pages: huge ones cost 2.75 s for each GB on a machine that had just started, and 0.21 on one that had been used.
+
+### Disks
+
+A save to disks is not compressed, and writes 2.3 states. At full size the unpatched build took 12.4, 26.8 and 28.0 s, where the last includes 7.7 s of waiting for the one before.
+The disk takes one burst at 4.7 GB/s and then 0.53 GB/s, at which those 15 GB need 28 s. These are three saves in a row of half the size, 7.5 GB, in one run each, with the four changes to the copies.
+
+| | s | Launchers' s for each GB |
+|---|---|---|
+| Plain writes of as many bytes, and `fsync` | 1.6, 14.0, 4.6 | |
+| The same, direct | 3.4, 14.1, 15.1 | |
+| **A save** | 3.7, 14.2, 17.4 | 4.0, 4.0, 7.4 |
+| Whole parts leave the cache too | 3.3, 14.0, 7.9 | 3.6, 3.8, 4.3 |
+| Direct writes, one piece at a time | 5.7, 15.5, 6.7 | 4.2, 5.1, 5.1 |
+| Compressed, as in memory | 2.4, 2.5, 5.1 | 1.8, 2.2, 2.3 |
+
+So a save takes 1.0 to 1.2 times the time of the slow disk, and 2.3 times that of the burst, where the aim is 1.3. This disk varies too much to say more. Direct writes gained nothing.
+
+**Compressing is what would pay,** and it lengthens the pause from 0.08 to 0.36 s. The trial only dropped `has_disk` from the condition for `compresses_` in `storage.cc`, and restored nothing.
+It is not in the patch, since `halyard checkpoint export` and the listing of inputs go by `read_layout`, which refuses a compressed part. They would need `expand_state`, and the tests of disks a field that compresses.
+
+### What stops each miss
+
+- **Processor time.** Compressing takes 0.66 s for each GB, and bare TCP 0.47. Checksums, parity and one copy make that 1.36, before the cipher. So 1.5 is the limit here too. One copy that could go is left, from the opened record into its message.
+- **Until it is saved.** The pause is 0.73 s. Then the launchers need 9 processor seconds, and get 3.7 of the eight cores beside six stepping ranks. At the limit above that would still make 2.0 s.
+- **A killed rank.** The new ranks start after 0.3 to 0.4 s here, and not 0.8. Restoring takes 0.8 to 0.9 s, of which 0.75 is decoding on one core. Threads would need each column's offset in the stored part, and six ranks on eight cores would gain little.
+- **Rebuilding.** The spare takes every byte on one thread, decrypts it and puts it into fresh pages, while the ranks run. We have not separated these. Blocks that are fetched still have all their copies, and come in short messages.
+
+### The state of the patch
+
+It changes no stored format, no message's bytes and no setting, so the manual and the changelog hold as they are. A `Piece` now points into its message, which `unbundle` makes it keep. So the simulator delivers through `unbundle`, as the launcher does.
+
+- **Passed, once, with GCC:** `store`, `store_simulation`, `archive`, `mesh` and all their `NAME.*`, `seal`, `path`, `spares.Waves`, `spares.GoingBack`, five of the fuzzers, and clang-tidy. So did 63 of the 87 `checkpoint.*`, until our time ran out. Five of the store's cases ran under Valgrind.
+- **New tests:** `Bundles.APieceIsMadeInItsMessageAndKeepsIt` and `Damage.ALargeShardGoesInLongPiecesWhichMayBeLostOrDamaged`. Each passed 20 times, and fails without its change.
+- **Not run:** all other tests, the sanitizers, the other toolchains, a real network, and the check of the promises.
+
+Apply it with `git am`, and then take out what this page, [the list of trials](README.md) and [what is left](what-is-left.md) say of its waiting.

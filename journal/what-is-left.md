@@ -28,8 +28,8 @@ No outside user has tried `--balance` since its policy changed, nor the archive,
 
 - **A save costs 0.14 s on 128 machines, and 0.9 s with 64 MiB on each rank.** [88% useful needs 0.08 s, and 80% with 64 MiB needs 0.4 s](save-at-size.md#what-stands-in-the-way).
 - [3,920 ranks have run](where-the-time-goes.md), and that page says what stands in the way. That run predates the three-axis coder and the slow step's packets, and its checksum was compared only through the first two faults. Nothing has run with fifty real hosts lost.
-- [Large saves](large-saves.md): the second save is no faster, new ranks wait 0.8 s for old ranks' memory, and disks are not written directly.
-- [Rebuilding](waves.md) 1 GiB takes 2.3 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
+- [Large saves](large-saves.md#on-a-quiet-machine): **apply [the patch that takes a fifth off the launchers' time](trials/fewer-copies-in-a-save.patch), and run all tests.** A GiB is then saved in 3.2 s, where the aim is 2. Saves to disks are not compressed, which would halve them.
+- [Rebuilding](waves.md) 1 GiB takes 2.1 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
 - The model of 10,000 hosts leaves out processor time and the table of endpoints.
 - `WorldPart` and `Shutdown` still read the clock, and `StoredObject` is no state machine.
 
