@@ -17,6 +17,16 @@ A saving that was made by default, of an inner loop's first state, [broke a rele
 The README lists them. Most are undeclared files that steps change in ways that the library does not see. The next are with gfortran 15 and Open MPI 5, which CI does not run.
 No outside user has tried `--balance` since its policy changed, nor the archive, nor these last fixes.
 
+From reading only: `halyard checkpoint export` may call a compressed part on a disk missing or damaged, where only some hosts have disks.
+
+## Three patches that have not been through CI
+
+| Patch | What it does | Before it is applied |
+|---|---|---|
+| [files-that-steps-update](files-that-steps-update.md) | Names most of the files that are still wrong, and stops blaming most of those that are right | Its `divert_exports` rewrites the C library's symbols in memory, and can be left out. |
+| [fewer-copies-in-a-save](large-saves.md) | A tenth to a fifth less processor time for a large save | Its larger pieces have not met a real network. |
+| [same-blocks-other-shares](same-blocks-other-shares.md) | Gives slow hosts fewer ranks, and changes no bit | It gained nothing on 64 machines, so it should not be the default. |
+
 ## The step
 
 - Today's data path has not been shown to make more steps than the one before it on real machines. Sealing raw strips costs 9 to 27%, and [27 ranks on eight cores make 0.54 to 0.59 of the floor](strips-as-they-come.md#where-one-machine-stands). [The cipher](which-cipher.md) has not run on Arm.
