@@ -86,10 +86,14 @@ ByteView Compression::encode(size_t edge, ByteSpan strip, size_t set, Selection 
   return sent;
 }
 
+void Compression::impair(size_t edge) {
+  if (codecs_[edge] && 0x1p-64 * split_mix(random_state_) < settings_.impairment.history)
+    codecs_[edge]->damage_histories();
+}
+
 bool Compression::open_strip(size_t edge, ByteSpan strip) {
   policy_.merge(header_of(strip).policy);
   if (!codecs_[edge]) return false;
-  if (0x1p-64 * split_mix(random_state_) < settings_.impairment.history) codecs_[edge]->damage_histories();
   return codecs_[edge]->open_strip(strip);
 }
 

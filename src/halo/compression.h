@@ -34,6 +34,10 @@ class Compression {
   ByteView encode(size_t edge, ByteSpan strip, size_t set, Selection selection);
   // Reads an incoming strip's header, and returns whether the strip is compressed.
   bool open_strip(size_t edge, ByteSpan strip);
+
+  // For HALYARD_IMPAIR: it may damage the edge's histories.
+  bool is_impaired() const { return settings_.impairment.history > 0; }
+  void impair(size_t edge);
   // See EdgeCodec::decode.
   bool decode(size_t edge, size_t section, ByteSpan contents);
 

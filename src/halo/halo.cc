@@ -271,6 +271,11 @@ void Halo::take_the_rest(std::optional<Unpack> unpack) try {
 }
 
 void Halo::open_strip(size_t index) {
+  // A seed must give the same damage in whatever order the strips come.
+  const auto is_open = [](const Edge& each) { return each.intake.is_open; };
+  if (compression_ && compression_->is_impaired() && std::ranges::none_of(edges_, is_open))
+    for (const size_t each : send_order_)
+      if (edges_[each].buffers.has_header()) compression_->impair(each);
   Edge& edge = edges_[index];
   if (std::exchange(edge.intake.is_open, true) || !compression_ || !edge.buffers.has_header()) return;
   edge.intake.is_compressed = compression_->open_strip(index, edge.buffers.incoming(step_ % 2));
