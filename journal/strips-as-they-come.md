@@ -74,3 +74,8 @@ The last row may be the price of clearing the counter at each step, which is one
 - **Sealing adds 9% to 27% to a rank's time in the first row's job.** On a Xeon the cipher alone was 96 µs beside a floor of 195, so no library could pass 0.67 of that floor.
 - **Unsealed, the kernel copies as much for us as for the floor:** 85 µs each on the Xeon. With strips of 64 bytes a step took 75 µs against 38, and no function of ours had over 1% of the samples. To pass the floor, a strip would have to cost the kernel less than a bare send and read.
 - Compression on over off is [at the memory's limit](cheaper-exact-strips.md#processor-time).
+
+## A test that began to fail
+
+`halo.damaged` then failed in 3 of 51 loaded runs, with no strip fetched again. `HALYARD_IMPAIR` drew for each edge as its strip was opened, so the order of arrival chose which edges a seed damaged, and all of a rank's three hits could fall on edges that only send.
+We first took it for bad luck in too few steps, and a reviewer pointed out that the seed is fixed. The draws are now made for all edges at once, in their earlier order. The unchanged test passed 72 of 72.
