@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(halyard VERSION 0.2.0 LANGUAGES C CXX)
+project(halyard VERSION 0.3.0 LANGUAGES C CXX)
 
 option(HALYARD_TESTS "Build the tests" ON)
 option(HALYARD_EXAMPLES "Build halyard-seismic and halyard-rtm, which need libpng and segyio" ON)

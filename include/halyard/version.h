@@ -3,9 +3,9 @@
 #define HALYARD_VERSION_H
 
 #define HALYARD_VERSION_MAJOR 0
-#define HALYARD_VERSION_MINOR 2
+#define HALYARD_VERSION_MINOR 3
 #define HALYARD_VERSION_PATCH 0
-#define HALYARD_VERSION_STRING "0.2.0"
+#define HALYARD_VERSION_STRING "0.3.0"
 
 /* For use in a preprocessor condition. */
 #define HALYARD_VERSION_AT_LEAST(major, minor, patch)                                        \
