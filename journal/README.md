@@ -214,6 +214,7 @@ describe the old one, which commit d20d084 has.
 | [taking-turns](taking-turns.md) | How can a gain of a few percent be seen on machines whose speed drifts twofold? |
 | [second-run-at-size](second-run-at-size.md) | What do the sealed step and the shorter restarts make on hundreds of machines? |
 | [where-the-time-goes](where-the-time-goes.md) | What do 490 machines do in a start, a step, a save and a restart, and why are the last ones last? |
+| [last-run-at-size](last-run-at-size.md) | What does release 0.3 make on 4,096 ranks, calm and through faults, and is its final checksum right? |
 | [benchmark-strips](benchmark-strips.md) | What the halo benchmark sends, and how it stops |
 
 ## Code that is not in the product

@@ -3,7 +3,7 @@
 
     record.py FOLDER --seconds 60 [--fault pause@30] [--profile PERF] -- halyard run --event-log FOLDER/events ...
 
-Times count from when the hosts have met, so the machines need not be started together.
+Times count from when the hosts have met, so the machines need not be started together. A fault's may also be a Unix time.
 """
 import argparse
 import collections
@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Iterator
 
 SAMPLES_A_SECOND = 10
+A_YEAR = 365 * 86400  # seconds; a later time is a Unix time
 GRACE = 4  # seconds, from asking the launcher to stop until killing it
 
 
@@ -96,10 +97,11 @@ class Sampler:
 
 
 def cause(fault: str, folder: Path, launcher: int) -> None:
-    victims = ranks_in(folder)[-1:] if fault == "kill" else [launcher, *descendants(launcher)]
+    victims, number = {"kill": (ranks_in(folder)[-1:], signal.SIGKILL), "notice": ([launcher], signal.SIGTERM),
+                       "pause": ([launcher, *descendants(launcher)], signal.SIGSTOP)}[fault]
     with open(folder / "events", "a") as events:
         events.write(f"{time.time():.4f} fault {fault}\n")
-    send(victims, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+    send(victims, number)
 
 
 def keep_output(process: subprocess.Popen, path: Path) -> None:
@@ -120,7 +122,7 @@ def watch(process: subprocess.Popen, given: argparse.Namespace) -> None:
             if met is None and " met" in read(f"{given.folder}/events"):
                 met = time.time()
                 deadline = met + given.seconds
-            if met and faults and time.time() >= met + faults[0][0]:
+            if met and faults and time.time() >= faults[0][0] + (met if faults[0][0] < A_YEAR else 0):
                 cause(faults.pop(0)[1], given.folder, process.pid)
             time.sleep(1 / SAMPLES_A_SECOND)
 
@@ -142,7 +144,8 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, required=True)
     parser.add_argument("--patience", type=float, default=60, help="seconds for the hosts to meet")
     parser.add_argument("--until", type=float, default=float("inf"), help="a Unix time at which to stop in any case")
-    parser.add_argument("--fault", action="append", default=[], help="kill@SECOND, of one rank, or pause@SECOND, of the host for good")
+    parser.add_argument("--fault", action="append", default=[],
+                        help="kill@SECOND, of one rank with marks; pause@SECOND, of the host for good; or notice@SECOND")
     parser.add_argument("--profile", metavar="PERF", help="sample the whole machine with this perf")
     parser.add_argument("--tunnel", default="", help="the name of a process that carries the machine's traffic")
     parser.add_argument("command", nargs="+")

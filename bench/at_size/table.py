@@ -162,12 +162,14 @@ def show_saves(parts: list[Part], faults: list[float]) -> None:
 
 def show_faults(parts: list[Part], faults: list[float]) -> None:
     for fault in (fault for before, fault in zip([0.0, *faults], faults) if fault - before > 3000):
-        end = min([later for later in faults if later - fault > 3000] + [fault + 12_000])
+        end = min([later for later in faults if later - fault > 3000] + [fault + 15_000])
         victims = [part.name for part in parts if part.times("fault", fault, end)]
-        kinds = ["verdict", "l_closed", "l_exit", "holding", *START[2:], "rebuilt"]
+        victims[5:] = [f"and {len(victims) - 5} more"] * (len(victims) > 5)
+        kinds = ["verdict", "interrupted", "l_closed", "l_exit", "holding", *START[2:], "rebuilt"]
         show_stages(f"A fault on {', '.join(victims)}", parts, kinds, fault, fault, end)
-        if stepping := [time for part in parts for time in part.times("stepping", fault, end)]:
-            show_use(parts, [(min(time for part in parts for time in part.times("l_closed", fault, end)), max(stepping))])
+        closed, stepping = ([time for part in parts for time in part.times(kind, fault, end)] for kind in ("l_closed", "stepping"))
+        if closed and stepping:
+            show_use(parts, [(min(closed), max(stepping))])
 
 
 def show_checksums(parts: list[Part]) -> None:
@@ -182,18 +184,24 @@ def show_checksums(parts: list[Part]) -> None:
         print(f"  at step {step} the shares of {ranks} ranks add up to {checksum % 2**64:016x}")
 
 
-def show_run(parts: list[Part]) -> None:
-    hosts = [part for part in parts if part.series]
-    faults = sorted(time for part in parts for time in part.times("fault"))
-    launched = max(time for part in hosts for time in part.times("launched"))
-    show_stages("The start, from the last launch", hosts, START, launched, 0, min(faults, default=math.inf))
+def show_marked_steps(hosts: list[Part], launched: float) -> None:
     show_use(hosts, [(launched, percentile((part.series[0][0] for part in hosts), 0.9))])
-    show_stages("The end, from the last launch", hosts, ["ended"], launched, 0, math.inf)
     show_steps(hosts)
     show_pace(hosts)
     show_profile(hosts)
     if not any(part.data["windows"] for part in hosts):
         show_machines(hosts, hosts[0].series[0][0], hosts[0].series[-1][-1])
+
+
+def show_run(parts: list[Part]) -> None:
+    """A build without marks gives only the stages of the event log, and the checksums."""
+    hosts = [part for part in parts if part.times("joined")]
+    faults = sorted(time for part in parts for time in part.times("fault"))
+    launched = max(time for part in parts for time in part.times("launched"))
+    show_stages("The start, from the last launch", hosts, START, launched, 0, min(faults, default=math.inf))
+    show_stages("The end, from the last launch", hosts, ["ended"], launched, 0, math.inf)
+    if marked := [part for part in hosts if part.series]:
+        show_marked_steps(marked, launched)
     show_saves(parts, faults)
     show_faults(parts, faults)
     show_checksums(parts)
