@@ -59,7 +59,6 @@ From reading only: `halyard checkpoint export` may call a compressed part on a d
 - The harness sets `HALYARD_INPUTS=/dev/null`, so the fault suites never meet the mark of a finished job. The audit's clients ignore their own logs.
 - Two ranks' lines may split at a save.
 - `SecondPath.IsNotUsedUnderHeavyLoss` has 1% of loss where its forerunner had 0.1%, since light loss now does use the second path.
-- `Pings.BehindAFullLinkAreFewWhileNobodyHearsTheMachine`, in `stalls`, fails in 21 runs of 3,200, with a stall where none should be. Its clock is simulated. The cause has not been looked for.
 - `.ci/run --all` has not run. `tests/measured-use.tsv` was made on a busy machine, and without the tests that only `--all` runs.
 - `tests/resize/balanced_test.py` is run by hand, since it depends on a measured pace. So do `balance.DearEnds` and `GoingBack`, which are in CI and fail on an overloaded machine.
 - [The manual](the-manual.md) has 41,000 words, against an aim of 24,000.

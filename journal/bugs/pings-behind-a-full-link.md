@@ -23,4 +23,16 @@ of `queue-with-no-room-for-large-packets`, `put-behind-a-long-queue`, `first-con
 
 The pings cannot be made more, since they fill the link themselves: see [overload](../overload.md).
 
+## One unlucky peer
+
+`Pings.BehindAFullLinkAreFewWhileNobodyHearsTheMachine` failed in 21 runs of 3,200, with a stall where none should be. Its link passes one ping in 45, and the jitter decides which of a machine's eight peers gets it.
+In each failure that we traced, one peer had lost 320 in a row while the others on its machine went on connecting. That has a chance of (44/45)^320, or one in 1,300, and a run has about ten tries. So a real link like that would soon have lost a healthy rank.
+
+| Option | |
+|---|---|
+| Under severe congestion, count only the machine's losses | A cut of one port would wait for the start-up timeout. The cut port's own losses make the congestion look severe. |
+| Demand 640 of a peer, if its machine has connected during its last 320 | **Chosen.** Chance gives that less than once in a million. A cut of one port behind such a link takes twice the pings. A cut of a machine is as quick as it was. |
+
+The test is unchanged, and then passed 4,452 runs of 4,452. `Pings.BehindAFullLinkMustBeTwiceAsManyWhileOtherPeersOfTheMachineConnect` shows the rule with no luck.
+
 **Tests.** `known_bug.starved_pings`, `known_bug.one_way_cut_behind_a_full_link` and `known_bug.full_link_acts_as_a_cut`.

@@ -13,7 +13,7 @@ class LossRun {
   void note_sent(Time now) {
     ++length_;
     sent_at_.push_front(now);
-    if (sent_at_.size() > thresholds::kLostPingsForSeverelyCongestedCut) sent_at_.pop_back();
+    if (sent_at_.size() > thresholds::kLostPingsForCutOfOnePort) sent_at_.pop_back();
   }
   void clear() { length_ = 0; }
 

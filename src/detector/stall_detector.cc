@@ -48,8 +48,9 @@ Stall StallDetector::examine(const Backlog& backlog, bool may_have_paused, Time 
   // Elapsed time alone is not evidence, since this process may have had too little processor time to send pings.
   const Time asked = found.began - silence_before_pings(timeout);
   if (loses_large_packets(rank, now)) return {std::max(carried, asked), now};
-  if (const Time proven = proven_from(probe.run(), now); proven != kNever) return {std::max(heard, asked), proven};
-  const Time proven = proven_from(machine.run, now);
+  if (const Time proven = proven_from(probe.run(), machine, now); proven != kNever)
+    return {std::max(heard, asked), proven};
+  const Time proven = proven_from(machine.run, machine, now);
   return {std::max({heard, asked, proven == kNever ? now - timeout : machine.connected}), proven};
 }
 
@@ -63,12 +64,13 @@ void StallDetector::forget(Rank rank) {
   if (probes_.empty()) machines_.clear();
 }
 
-Time StallDetector::proven_from(const LossRun& run, Time now) const {
-  if (is_congested(now))
-    return run.start_of_last(now < severely_congested_ + memory() ? kLostPingsForSeverelyCongestedCut
-                                                                  : kLostPingsForCongestedCut);
-  return run.start_of_last(lost_ >= kLostPingsForCutOfMany ? std::min(run.length(), kLostPingsForCut)
-                                                           : kLostPingsForCut);
+Time StallDetector::proven_from(const LossRun& run, const MachineFindings& machine, Time now) const {
+  if (!is_congested(now))
+    return run.start_of_last(lost_ >= kLostPingsForCutOfMany ? std::min(run.length(), kLostPingsForCut)
+                                                             : kLostPingsForCut);
+  if (now >= severely_congested_ + memory()) return run.start_of_last(kLostPingsForCongestedCut);
+  const Time start = run.start_of_last(kLostPingsForSeverelyCongestedCut);
+  return machine.connected <= start ? start : run.start_of_last(kLostPingsForCutOfOnePort);
 }
 
 // The shortest gap between pings to one peer, or to one silent machine. It grows when many are lost at once, so as not

@@ -28,7 +28,7 @@ class StallDetector {
   void on_timer(Time now);
 
  private:
-  Time proven_from(const LossRun& run, Time now) const;
+  Time proven_from(const LossRun& run, const MachineFindings& machine, Time now) const;
   Duration least_gap(Time now) const;
   Duration memory() const { return thresholds::congestion_memory(settings_.failure_timeout); }
   bool is_congested(Time now) const { return now < congested_until(); }

@@ -73,6 +73,9 @@ constexpr int kLostPingsForCutOfMany = 480;
 constexpr int kLostPingsForCongestedCut = 160;
 // The same under severe congestion: nearly all that the full rate has time for.
 constexpr int kLostPingsForSeverelyCongestedCut = 320;
+// The same for one peer of a machine whose other peers do connect, where chance is likelier than a cut. A link that
+// passed one round trip in 45 would lose 320 once in 1,300 tries, and so many less than once in a million.
+constexpr int kLostPingsForCutOfOnePort = 640;
 
 // Comparisons of packet sizes.
 

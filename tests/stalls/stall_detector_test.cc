@@ -3,6 +3,7 @@
 #include "detector/stall_detector.h"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -16,6 +17,8 @@ namespace {
 halyard::Time present(std::chrono::hours(1));
 bool queue_has_room = false;  // for one ping
 int connects = 0;
+constexpr uint16_t kUnluckyPort = 1;  // no ping to it finds room
+int unlucky_connects = 0;
 
 }  // namespace
 
@@ -29,7 +32,10 @@ int clock_gettime(clockid_t /*clock*/, timespec* time) noexcept {
 
 int connect(int socket, const sockaddr* address, socklen_t size) {
   ++connects;
-  if (std::exchange(queue_has_room, false)) return static_cast<int>(syscall(SYS_connect, socket, address, size));
+  const bool unlucky = ntohs(reinterpret_cast<const sockaddr_in*>(address)->sin_port) == kUnluckyPort;
+  unlucky_connects += unlucky;
+  if (!unlucky && std::exchange(queue_has_room, false))
+    return static_cast<int>(syscall(SYS_connect, socket, address, size));
   errno = ENETUNREACH;
   return -1;
 }
@@ -60,6 +66,13 @@ class Pings : public testing::Test {
     }
   }
 
+  void make_a_peer_unlucky() {
+    peers_.front().endpoint.stream_port = kUnluckyPort;
+    unlucky_connects = 0;
+    room_waits_ = true;
+    queue_has_room = false;
+  }
+
   bool stalls_within(Duration span, const Conditions& conditions = {}) {
     for (const Time end = present + span; present < end;) {
       present = std::max(present + conditions.between_turns, std::min(stalls_.due(), review_at_));
@@ -86,6 +99,7 @@ class Pings : public testing::Test {
   }
 
   void ping(bool room) {
+    room |= room_waits_ && queue_has_room;
     queue_has_room = room;
     stalls_.on_timer(present);
     Poller::Events storage;
@@ -100,6 +114,7 @@ class Pings : public testing::Test {
   Time start_ = present;
   Time review_at_ = present;
   int bursts_ = 0;
+  bool room_waits_ = false;  // for a peer that can take it
 };
 
 class PingsToSoManyPeers : public Pings, public testing::WithParamInterface<int> {};
@@ -132,6 +147,13 @@ TEST_F(Pings, BehindAFullLinkAreFewWhileNobodyHearsTheMachine) {
   EXPECT_LT(connects, 200);
   may_have_paused_ = false;
   EXPECT_TRUE(stalls_within(1500ms));
+}
+
+TEST_F(Pings, BehindAFullLinkMustBeTwiceAsManyWhileOtherPeersOfTheMachineConnect) {
+  add_peers(8);
+  make_a_peer_unlucky();
+  EXPECT_TRUE(stalls_within(15s, {.room_every = 45}));
+  EXPECT_GE(unlucky_connects, 640);
 }
 
 // The link may only just have filled.
