@@ -72,4 +72,5 @@ class ResizeTest(unittest.TestCase):
         self.assertRegex(said, words, job)
 
     def assert_no_step_repeated(self, job: Climb) -> None:
-        self.assertEqual(sorted(job.steps()), list(range(len(job.steps()))), job)
+        steps = job.steps()  # once, since the job may still be stepping
+        self.assertEqual(sorted(steps), list(range(len(steps))), job)
