@@ -117,7 +117,7 @@ Unless it says otherwise, a row saw all the puts and faults on one machine. *Mem
 | Nor does one that is deaf or mute | Only what it receives is dropped, or only what it sends. | 26 such cuts | none false | 646d0bd |
 | A host whose [watchers](../src/membership/observer_graph.h) all go deaf has not failed | *Aimed.* The hosts that get its regular datagrams hear nothing for 4 s, all at once. The jobs have 16, 24 and 40 hosts, in groups of 3 or 4; the last loses 1%. The script is not in the repository. | 30 such cuts, 9.2 million puts | none false (64f3c86, on the 24 hosts: 4 of 10); told in 2.55 s | 646d0bd |
 | Partial cuts and double faults are answered where not all hosts watch each other | *Aimed.* On 16 hosts: deaf and mute ones, cuts of a pair, splits, and cuts and muteness in stages. On 12: a stopped rank whose host then fails. | 66 faults, 7.5 million puts | 2.69 s, and no false verdict | 646d0bd |
-| A verdict that never spread is [void](../docs/cluster.md#restarts) | *Aimed.* A host misses another, goes mute, and is healed. | 10 such cuts, 1.2 million puts | none false (d119bba: 2 of 14) | 64f3c86 |
+| A verdict that never spread is [void](../docs/launcher-rules.md#what-restarts-a-job) | *Aimed.* A host misses another, goes mute, and is healed. | 10 such cuts, 1.2 million puts | none false (d119bba: 2 of 14) | 64f3c86 |
 | **Fencing** | A thread writes whatever its calls return. What a failed process wrote to must not change from the error until the recovery, and it must not carry on. | 1,082 failed processes, 8,389 checks | nothing landed | 646d0bd |
 | In flight at a failure: no signal without its data | Each member's last put is examined: a failed one's at the error, and all after the recovery. | not counted | none wrong | 646d0bd |
 | A quiet or barrier that fails does not wait for the living | It has puts and gets to every member, of which one may be stopped or behind a full link. | 3,518 calls | 0.26 s (64f3c86: 0.54 s in an aimed run); the judge allows 0.6 s | 646d0bd |
@@ -172,11 +172,11 @@ None showed a wrong byte. [The journal](outside-audit.md) tells each story but t
 | 64f3c86 | **Healthy ranks put themselves out** when all their host's watchers went deaf, in 4 of 10 such cuts. The audit aimed at this only after the fix, and made this run as a control. | Mended in 646d0bd. The same attack, with the same seed, then cost no healthy rank. |
 | 337f265, 94b99e8 | **All 8 ranks of a one-host job put themselves out** after two pauses of 1.5 s, although they had run for 0.107 s between them. At 94b99e8 only aimed jobs showed it. | Mended in 1485a9f. Twenty such jobs then all passed, where ten of twenty had failed. |
 | 337f265 | **Two quiets took 0.62 and 0.68 s to fail,** and ended 3.3 and 3.4 s after the fault. Their machine had six ranks and two spinning processes on two cores. | Worked on in 37d0028 and a75b34c. At 9df24b6, that run's slowest of 304 took 0.36 s. That does not prove a cure: it is one run, with larger packets, and d119bba passed with 0.41 s before that work. |
-| 337f265 | **Two replacements were started after an abort,** on a host that heard first of the caller's exit. The job still ended in time, with the right status. | Mended in e16744f, but for [a launcher that hears late](../docs/cluster.md#restarts). 88 scripted cases passed, but the race was rare. |
+| 337f265 | **Two replacements were started after an abort,** on a host that heard first of the caller's exit. The job still ended in time, with the right status. | Mended in e16744f, but for [a launcher that hears late](../docs/launcher-rules.md#what-restarts-a-job). 88 scripted cases passed, but the race was rare. |
 | d23730e | **A rank that fell silent inside `halyard_finalize` was replaced after the others had left.** Its launcher alone exited with 1. | Mended in 2968391. A failure [in the last moments](../docs/api.md#which-calls-fail) can still do that. |
 | fc68a5f, d23730e | **A rank that exited with 0 before `halyard_init` held the others there for 60 s,** on one host, and the launcher blamed another. | Mended in 586aa4a |
 | 5615670, b428393 | **A healthy rank was killed** on the word of a host that had missed it for a second and was then cut off. | Mended in 9453457 |
-| 5615670 | **One answer took 3.02 s,** with 16 ranks on each core. | Not mended: it is now [a limit](../docs/limits.md). With new seeds the same run took 2.93, 2.92, 2.71, 2.69, 2.997, 2.66, 2.84 and 2.89 s. |
+| 5615670 | **One answer took 3.02 s,** with 16 ranks on each core. | Not mended: it is now [a limit](../docs/semantics.md#conditions). With new seeds the same run took 2.93, 2.92, 2.71, 2.69, 2.997, 2.66, 2.84 and 2.89 s. |
 | a1b3041 | **Healthy ranks were evicted** behind a full link with no fault: four in 70 s on sixteen machines, and 9 in 40 s on one. | [Mended](full-link.md); see the rows above |
 | a1b3041 | **A quiet took 10.1 s to report a failure** behind that link. With 3% loss as well, some threads were told 39 s late. | Mended; see the rows above. The run with 3% loss has not been repeated. |
 | d23730e, 5615670, 18c0423, f8b0571 | The audit was at fault: a scripted case demanded too much, 24 ranks on each core were too slow for the driver, two audits shared folders, and a rank that gave no answer was very probably in an unrecorded passive spell. | The slow run was not repeated. The rest were corrected. |
@@ -200,7 +200,7 @@ Not by this audit, that is. Other suites cover many of these.
 - **Starting and ending:** other launchers, an allgather callback, ranks that disagree about their options, two claimants at one moment, and the
   launcher's input, output, `--bind`, `--mixed` and Ctrl-Z. That it kills a rank's whole process group. One that hears late of an abort.
 - **Under load, or on many machines:** whatever only a scripted case tests. On the sixteen, a fault or a pause behind a full link, watchers that all go deaf, and a job without io_uring.
-- **[The limits](../docs/limits.md)** and their times, and settings that no row names. That includes late answers in a wary job, a pause behind a link that the job hardly uses or that filled 2 to 5 s before, a cut of large packets alone,
+- **[The limits](../docs/semantics.md#conditions)** and their times, and settings that no row names. That includes late answers in a wary job, a pause behind a link that the job hardly uses or that filled 2 to 5 s before, a cut of large packets alone,
   two full links at once, a link that stays full for more than 130 s or loses more than about 70%, and hundreds of replacements at once, which only
   [the benchmark](scale-record.md#the-cut-that-ended-the-job) has met. The cap is lifted soon after each fault, so few recoveries were made behind it.
 - **[Security](../docs/security.md):** another job with the same secret, a failed incarnation's handshake, a tool with the wrong secret, a caller who

@@ -12,7 +12,7 @@ The 80 runs under faults found nothing. All the findings came from 45 short prog
 |---|---|
 | [A shot's short loop took the next loop's checkpoint](bugs/loops-of-a-shot.md): a wrong result with status 0 | Fixed |
 | [Two of a shot's loops in a `zip`](bugs/loops-of-a-shot.md) gave a wrong result | Refused |
-| `shots.steps` in a `list` gives a wrong result | A [limit](../docs/limits.md) |
+| `shots.steps` in a `list` gives a wrong result | A [limit](../docs/semantics.md#conditions) |
 | If Halyard's path has a space, children are not watched, so one that appends to a file repeats lines. The job warns, but ends with 0. | A limit |
 | [Two refusals of programs that are right](bugs/needless-refusals.md) | Open |
 

@@ -47,7 +47,7 @@ Being wary at the first lost packet might cure them, but healthy large jobs lose
 | The same with 64 ranks | | **3.48 s**, for one cut of data |
 | Ten more such cuts with 64 ranks | 2.32 s | 2.50 s |
 
-The late one was the [known case](../docs/limits.md) of a sender that is cut from eight ranks and cannot send its pings in time. Waiting for word of the peer
+The late one was the [known case](../docs/semantics.md#conditions) of a sender that is cut from eight ranks and cannot send its pings in time. Waiting for word of the peer
 added at most 0.02 to 0.18 s to its verdicts. The judge found nothing else in those runs, except in the last: **one healthy rank was lost** with no cut and no pause, a few seconds after
 the link had filled, to a whole run of lost pings. The rule from before would have given that verdict too, but nudges add to the load. So the link was filled for 7 s, 28 times,
 with 64 ranks and no fault. Neither the old code nor the new lost a rank, and with both the queue dropped 62% on the way in.

@@ -102,7 +102,7 @@ It found three things before the final code, and the runs that showed them count
   link. That is now the fault `cut_in_stages`. 9453457 asks for a majority that was heard after the alarm.
 - **One answer took 3.02 s,** with 48 ranks on three cores and a load average of 83. Other threads had it from 2.46 s. The figure includes
   the client's own unwinding, so the records now also say when the call returned; the judge still uses the later time. The library
-  was not changed, and [the limits](../docs/limits.md) now name a starved caller.
+  was not changed, and [the limits](../docs/semantics.md#conditions) now name a starved caller.
 - **Launchers waited 20 s** after a job of 1.5 s with two rendezvous addresses and no fault. That is now [documented](../docs/cluster.md#on-many).
 
 One trial was too heavy to judge. With 72 ranks on three cores, large puts and 0.5% loss, a chapter took 65 s, and the driver gave up before
@@ -179,7 +179,7 @@ The 26 parts on one machine passed again, with new seeds. New attacks aimed at w
   timing. Its first pause can come before the job is wary, so it can fail on a library that keeps its word.
 - **A verdict that never spread** cost a healthy host in 2 of 14 tries at d119bba, which had passed the whole audit, and in none now.
 - **A rank stops, and its host is cut off within about 0.6 s.** The answer comes about 2.3 s after the cut, and so up to 2.925 s after the stop. At d119bba
-  it was 2.87 s. A lossy or starved machine could take that past 3 s, and it is now [a listed limit](../docs/limits.md).
+  it was 2.87 s. A lossy or starved machine could take that past 3 s, and it is now [a listed limit](../docs/semantics.md#conditions).
 
 The last two are in `aimed.py`, apart from the default kinds, so that old seeds deal what they did. The page's figures are from the scripts' first form.
 In their present one, 15 pauses, 12 muted hosts and 16 double faults passed, and the pauses and the muted hosts still fail d119bba.

@@ -36,7 +36,7 @@ The disk is three times as large, so it again holds three.
 
 ## Each name that went
 
-"Now" names the tests that have its faults. "A limit" marks an expected failure whose subject is on [the page of limits](../docs/limits.md). Python's names are given without `test_`.
+"Now" names the tests that have its faults. "A limit" marks an expected failure whose subject is on [the page of limits](../docs/semantics.md#conditions). Python's names are given without `test_`.
 
 | File | Tests | What became of them |
 |---|---|---|

@@ -29,6 +29,10 @@ typedef int (*halyard_flush_function)(void* argument);
  * have written, and goes on from there. Open it once, in the set-up or inside a loop, and close it with fclose. The
  * stream cannot seek, and has no descriptor.
  *
+ * What the set-up writes again after a restart is dropped, so a heading may have a date in it. Until the job ends, an
+ * earlier run's lines may still follow the new ones, and new lines may not show before the next save. The rank that
+ * writes the file may read it back at any time. A restore reads the whole file, and so does closing it.
+ *
  * If the file no longer has the bytes that a checkpoint has noted, the restore fails with HALYARD_MISMATCH and changes
  * nothing. So does this call, if it comes after the restore. */
 HALYARD_API halyard_status halyard_file_open(const char* path, FILE** stream);

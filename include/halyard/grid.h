@@ -129,7 +129,8 @@ typedef struct halyard_field {
 HALYARD_API halyard_status halyard_grid_add_field(halyard_grid grid, const halyard_field* field, int* index);
 /* Has a field's ghost cells rounded to so many bits, as in halyard_halo_create_rounded, where a strip is all that one
  * neighbour gets of the field. It comes before the commit, and every member gives the same number. The result then
- * depends on the cuts, so the call is refused if the library was left to choose those to suit the hosts. */
+ * depends on the cuts, so the call is refused if the library was left to choose those to suit the hosts, or if the job
+ * has been resized. A block's own cells are never rounded, nor those that it copies from itself on a periodic axis. */
 HALYARD_API halyard_status halyard_grid_round_field(halyard_grid grid, int field, int bits);
 /* Gives a field another time level: a further array of the same layout. The field's own array is level 0, and the
  * others follow in the order of these calls, which come before the commit. Of n levels, step s has level s modulo n, so
@@ -172,7 +173,7 @@ HALYARD_API halyard_status halyard_grid_gather(halyard_grid grid, int field, voi
 /* The file is NumPy's, with the grid's shape, and a last axis for the components if there are several. Only member 0
  * opens it, and holds 2 MiB at a time. Any order of axes and bytes is read, but another type or shape is refused. A
  * file that is written replaces an older one only once it is whole. An error about the file comes at every member, and
- * leaves the group usable. */
+ * leaves the group usable. Integers are written as signed. The new file is synced, and has the old one's mode. */
 HALYARD_API halyard_status halyard_grid_read_npy(halyard_grid grid, int field, const char* path);
 HALYARD_API halyard_status halyard_grid_write_npy(halyard_grid grid, int field, const char* path);
 

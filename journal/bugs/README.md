@@ -75,7 +75,7 @@ These can hang or end a job, or cost time:
 
 ## Closed as limits
 
-What is left of these is a program's own mistake, a platform's fault, or the price of a promise. See [the limits](../../docs/limits.md).
+What is left of these is a program's own mistake, a platform's fault, or the price of a promise. See [the limits](../../docs/semantics.md#conditions).
 
 - [Admitted cases of MPI, OpenSHMEM and Devito that stay as they are](language-cases-that-stay.md)
 - [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)

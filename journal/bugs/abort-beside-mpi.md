@@ -11,7 +11,7 @@
 **That fix ended healthy processes,** as a tester who tried to break it found. After `halyard_finalize` with no `shmem_finalize`, the thread took whatever was mapped at the heap's old address for a notice, and exited, with status 0
 for the value 1.0. The word now counts only while a seal follows it. `test_memory_that_is_used_again_after_halyard_finalize_is_no_notice_of_an_exit`, in `shmem.Lifecycle`, shows it.
 
-**Open,** and [a stated limit](../../docs/limits.md), which `known_bug.abort_after_mpi_finalize` shows. In part: `halyard_abort` after `MPI_Finalize`, under MPICH. The launcher gives a process one connection, and that has ended. The ranks would have to pass the abort on and end themselves, but the core library never ends a process.
+**Open,** and [a stated limit](../../docs/semantics.md#conditions), which `known_bug.abort_after_mpi_finalize` shows. In part: `halyard_abort` after `MPI_Finalize`, under MPICH. The launcher gives a process one connection, and that has ended. The ranks would have to pass the abort on and end themselves, but the core library never ends a process.
 
 **Attempts,** with MPICH 4.0.2 and three processes, on one proxy and on two:
 

@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Closed** as [a stated limit](../../docs/limits.md), which [a rehearsal](../rehearsal.md) finds. `rehearsal.InC`, `.InFortran` and `.InPython` take the place of the expected failures named below. The rest of this page tells how it stood before.
+**Closed** as [a stated limit](../../docs/semantics.md#conditions), which [a rehearsal](../rehearsal.md) finds. `rehearsal.InC`, `.InFortran` and `.InPython` take the place of the expected failures named below. The rest of this page tells how it stood before.
 
 An array that no grid exchanges can still be left out in silence (K21). A field's time level that is left out now draws a warning in Python, and often an error
 (`known-array-left-out`). `halyard_checkpoint_add_grid` always makes it an error in C and Fortran.

@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Closed** as [a stated limit](../../docs/limits.md), and its test is gone: a program's own deadlock breaks no promise. These are what remains of K67 after [standstills](longer-deadlocks.md). In each, a correct program looks the same for as long as it likes, so no check can be certain. `halyard why` shows who waits for whom.
+**Closed** as [a stated limit](../../docs/semantics.md#conditions), and its test is gone: a program's own deadlock breaks no promise. These are what remains of K67 after [standstills](longer-deadlocks.md). In each, a correct program looks the same for as long as it likes, so no check can be certain. `halyard why` shows who waits for whom.
 
 | Some rank | A correct program that looks the same |
 |---|---|

@@ -1,6 +1,6 @@
 # A Devito operator's last bits can differ from those with MPI
 
-**Closed as [a limit](../../docs/limits.md#devitos-rounding). Found by** a model tester of the clients, with `devito-complex-operator-has-other-bits`.
+**Closed as [a limit](../../docs/devito.md#what-to-know). Found by** a model tester of the clients, with `devito-complex-operator-has-other-bits`.
 
 **How it shows.** With no fault, a complex operator's values differ by up to 1.3e-7 inside `checkpointed`. With `DEVITO_SAFE_MATH=1` they are the same. A restart changes no bit in either case.
 

@@ -41,4 +41,4 @@ until the last 0.5 s now leaves at once, with `HALYARD_CAUSE_NO_MAJORITY`. In 8,
 
 In seed `8027366`, an even split on a cold network, a rank that had lost its majority named one on its own side. It now names one that an observer has reported.
 
-**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. The error names the peer that the caller has lost.
+**Closed** as a [limit](../../docs/semantics.md#conditions), and its expected failure has gone. The error names the peer that the caller has lost.

@@ -2,7 +2,7 @@
 
 **Found by** a review of the code.
 
-**Removed** for fields, which [refuse such a section](../fortran-arrays.md#intrinsic-types-only) (`fortran.fields`). What the compiler does to every procedure is [a stated limit](../../docs/limits.md). The rest of this page tells how it stood before.
+**Removed** for fields, which [refuse such a section](../fortran-arrays.md#intrinsic-types-only) (`fortran.fields`). What the compiler does to every procedure is [a stated limit](../../docs/fortran.md#arguments-to-avoid). The rest of this page tells how it stood before.
 
 After `v => cells%v`, or inside `associate (v => cells%v)`, a broadcast of `v(2:3)` sent `cells(2:3)%p`, with no error. So did every other call. It came with
 [the cure for temporaries](fortran-component-sections.md), and was found by trying 107 kinds of argument against the module from before that.

@@ -18,4 +18,4 @@ make the call hang behind a cut. The replacement is ended when the news comes, u
 
 **Cost.** One more kind of hello, and a pipe in each launcher.
 
-**Closed** as a [limit](../../docs/limits.md). [An abort that nobody hears looks like a crash](endings-behind-a-cut.md).
+**Closed** as a [limit](../../docs/semantics.md#conditions). [An abort that nobody hears looks like a crash](endings-behind-a-cut.md).

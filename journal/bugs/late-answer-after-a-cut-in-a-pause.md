@@ -30,4 +30,4 @@ in their place would evict a rank for one pause of 1.5 s (P40). The answer that 
 
 `known_bug.late_answer_to_a_save` shows it on real processes: a save that two cuts hold up in turn is answered after 3.5 s.
 
-It is also listed as a [limit](../../docs/limits.md): the 3 s count from the fault that lasts.
+It is also listed as a [limit](../../docs/semantics.md#conditions): the 3 s count from the fault that lasts.

@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Removed** by [making a detected mistake final](../final-mistakes.md). `collective.LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne` shows it. A skip among like calls causes no mismatch, and is [a stated limit](../../docs/limits.md). The rest of this page tells how it stood before.
+**Removed** by [making a detected mistake final](../final-mistakes.md). `collective.LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne` shows it. A skip among like calls causes no mismatch, and is [a stated limit](../../docs/semantics.md#conditions). The rest of this page tells how it stood before.
 
 If a member's own code skips a collective call, its next one is a mismatch at every member, unless the two are alike. If the program goes on after that error, the member's later broadcasts
 return `HALYARD_OK` with the data of the one before. Calls that reach the library and return early [are counted, and shift nothing](refused-collective.md).

@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Closed** as [a stated limit](../../docs/limits.md), since the error is right. In part: if the program has used up `ulimit -n`, and the library has no path to close in exchange, it cannot reach a new peer. After a second the rank leaves the job, and its calls return
+**Closed** as [a stated limit](../../docs/semantics.md#conditions), since the error is right. In part: if the program has used up `ulimit -n`, and the library has no path to close in exchange, it cannot reach a new peer. After a second the rank leaves the job, and its calls return
 `HALYARD_NO_RESOURCES` with the cure in the message.
 
 **Fix.** The usual soft limit of 1,024 is far below the hard one. So to call or accept a peer over TCP, or to ping one, the library raises the soft limit for those system calls, and puts it back. The socket stays valid.

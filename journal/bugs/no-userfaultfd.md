@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Closed** as [a stated limit](../../docs/limits.md). This is what is left of K36 and K37, after [the fix](writer-stopped-inside-a-put.md). That needs Linux 5.19, a filter that allows `userfaultfd`, which Docker's default does not,
+**Closed** as [a stated limit](../../docs/semantics.md#conditions). This is what is left of K36 and K37, after [the fix](writer-stopped-inside-a-put.md). That needs Linux 5.19, a filter that allows `userfaultfd`, which Docker's default does not,
 and a descriptor for the writer. Without one of those, a process that is paused for over 2 s inside a put on its own host, or with a pointer, is killed by the heap's owner and gets no error.
 If it cannot be killed either, the owner makes its heap private and returns `HALYARD_NO_RESOURCES` from then on. The same goes for one that has used its pointer as the local buffer of a transfer over a socket. No wrong byte lands in any of these cases.
 

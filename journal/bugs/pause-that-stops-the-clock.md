@@ -20,4 +20,4 @@ Two more cases were once put under the proof below, which does not cover them.
 It acts until it reads any datagram, within 0.2 s, or for 2.5 s if it is cut off too. It can read stale data meanwhile. Nothing that it writes lands, since the others have fenced it.
 `known_bug.pause_that_stops_every_clock` shows it.
 
-**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. A lease needs a clock.
+**Closed** as a [limit](../../docs/semantics.md#conditions), and its expected failure has gone. A lease needs a clock.

@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Closed** as [a stated limit](../../docs/limits.md). Only for a child that is made by a system call which no imported name shows. These are fixed:
+**Closed** as [a stated limit](../../docs/openshmem.md). Only for a child that is made by a system call which no imported name shows. These are fixed:
 
 | How it showed | Cause | Fix |
 |---|---|---|

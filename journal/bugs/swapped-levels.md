@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Closed** as [a stated limit](../../docs/limits.md), which [a rehearsal](../rehearsal.md) finds. `rehearsal.InC`, `.InFortran` and `.InPython` take the place of the expected failures named below. [A check within one job](swapped-levels-at-a-restart.md) has since come back. The rest of this page tells how it stood before.
+**Closed** as [a stated limit](../../docs/semantics.md#conditions), which [a rehearsal](../rehearsal.md) finds. `rehearsal.InC`, `.InFortran` and `.InPython` take the place of the expected failures named below. [A check within one job](swapped-levels-at-a-restart.md) has since come back. The rest of this page tells how it stood before.
 
 It is now an error where a grid exchanges the levels (`known-swapped-pointers`, `known-python-swapped-variables`). It is still silent where none does
 (`swapped-pointers`), and only a warning in a new job that resumes from files (K4).

@@ -36,4 +36,4 @@ Neither cures it, since the lease still runs out. The second passed the membersh
 **Tests.** `known_bug.two_pauses_in_turn`, in the simulator. `Waking.TwoPausesInTurnCostARankOnlyWhenACutThatLooksTheSameIsDueItsAnswer` plays both runs, and fails with the longer lease.
 The audit's parts of *puts* each have one such round.
 
-It is also listed as a [limit](../../docs/limits.md). It costs one restart. A model tester of 3db911ab showed it again, with `known-two-short-pauses-fail-ranks`, so its expected failure is back.
+It is also listed as a [limit](../../docs/semantics.md#conditions). It costs one restart. A model tester of 3db911ab showed it again, with `known-two-short-pauses-fail-ranks`, so its expected failure is back.

@@ -31,4 +31,4 @@ A program can check `halyard_size`.
 **Cost.** To run jobs of one under `halyard run` on purpose, remove `HALYARD_LAUNCHER_FD`, `HALYARD_RANK`, `PMI_FD` and `PMI_SIZE`, and not the whole environment.
 A process that starts alone lists its ancestors' descriptors once.
 
-**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. A program can check `halyard_size`.
+**Closed** as a [limit](../../docs/semantics.md#conditions), and its expected failure has gone. A program can check `halyard_size`.

@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Closed** as [a stated limit](../../docs/limits.md): an exit without finalizing may count as a failure. Only before Linux 6.15.
+**Closed** as [a stated limit](../../docs/semantics.md#conditions): an exit without finalizing may count as a failure. Only before Linux 6.15.
 
 **How it showed.** K44: the job failed with "died without finalizing".
 

@@ -9,7 +9,7 @@ import records
 from harness import send_signal
 
 LONGEST_HARMLESS_PAUSE = 1.55
-RELAYED = "relayed short pause"  # two in turn may count as one long silence, as docs/limits.md says
+RELAYED = "relayed short pause"  # two in turn may count as one long silence, as docs/semantics.md says
 
 
 @contextlib.contextmanager

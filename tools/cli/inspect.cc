@@ -41,7 +41,11 @@ void halyard::add_inspect_commands(CLI::App& app, int& exit_status) {
          "--sort", [=](const std::string& name) { options->order = orders.at(name); }, "The order of the ranks")
       ->check(CLI::IsMember(orders));
   add_json_flag(*top, options->json, "Print each sample as one line of JSON");
-  top->footer("Examples:\n  halyard top\n  halyard top --json --count 0 --interval 10s >job.log");
+  top->footer(
+      "WAIT is the share of time in waits, and CPU includes waits that spin. OUT/s is all that a rank sends, and\n"
+      "IN/s only what does not come through shared memory. RESENT/s leaves out TCP's own retransmits. PATHS counts\n"
+      "open connections. --json adds the job's metrics, and every counter that 'halyard info' lists.\n\n"
+      "Examples:\n  halyard top\n  halyard top --json --count 0 --interval 10s >job.log");
   top->callback([=] { run_top(*options); });
 
   CLI::App* why = app.add_subcommand("why", "Say who waits for what in a running job, and which rank is late");
@@ -51,8 +55,11 @@ void halyard::add_inspect_commands(CLI::App& app, int& exit_status) {
   // journal/late-rank.md says how the cause is found.
   why->add_flag("--all", options->all, "List every wait, and not only those nearest to the cause");
   add_json_flag(*why, options->json, "Print one line of JSON");
-  why->footer(
-      fmt::format("It exits with {} if it finds a certain deadlock.\nExample:\n  halyard why", kDeadlockStatus));
+  why->footer(fmt::format(
+      "It exits with {} if it finds a certain deadlock. In JSON a cause is late, halted, gone, deadlock,\n"
+      "unknown_writer, network or unseen. A word is named by its region: heap is halyard_alloc's, region0 the\n"
+      "first that was registered, and arena the library's own.\nExample:\n  halyard why",
+      kDeadlockStatus));
   why->callback([=, &exit_status] { exit_status = run_why(*options); });
 
   CLI::App* trace = app.add_subcommand("trace", "Write a running job's recent operations as a trace for Perfetto");
@@ -61,6 +68,8 @@ void halyard::add_inspect_commands(CLI::App& app, int& exit_status) {
              "First wait for a step that takes longer than this, and say where the stall began")
       ->type_name("TIME");
   trace->footer(
+      "A step lasts from one halyard_checkpoint_step to the next, or with none from one exchange to the next.\n"
+      "A busy rank is outside Halyard's waits, so it may be in I/O or in MPI.\n\n"
       "Examples:\n  halyard trace now.json\n  halyard trace --slower-than 200ms stall.json\n  "
       "HALYARD_TRACE=failure.json halyard run -n 8 -- ./wave");
   trace->callback([=] { run_trace(*options); });

@@ -88,6 +88,7 @@ def rejoin() -> None:
 
     Call it after :class:`PeerFailed`, even from :func:`init`. The program's own arrays stay. Make its groups, grids,
     checkpoints, contexts and symmetric arrays again. It raises :class:`LaunchFailed` if no incarnation follows.
+    The old symmetric arrays, inboxes and outboxes keep their memory until the process ends.
 
     A process that has finished one checkpoint's loop and begun another ends here instead, and starts again from the top.
     """

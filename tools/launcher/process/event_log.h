@@ -1,5 +1,5 @@
 // The file that --event-log names: one line for each event in the life of this host and its ranks, with the time of
-// day, so that the logs of all hosts can be merged. docs/metrics.md lists the events. A thread writes them, since the
+// day, so that the logs of all hosts can be merged. bench/README.md lists the events. A thread writes them, since the
 // launcher's loop must not wait for a disk.
 #pragma once
 
