@@ -117,6 +117,43 @@ class ChangedModel(Running):
         self.assertEqual(run.stdout, "1010.0\n")
 
 
+class WrappedSteps(Running):
+    def restarted(self, steps: str) -> tuple[str, str]:
+        """The sum of a shot that loops over ``steps``, and the errors. Its first run dies when step 3 has been saved."""
+        run = self.job(2, f"""
+            halyard.init(resilient=True)
+            shots = halyard.Shots(1, 2, interval_steps=1000)
+            def handed_on(steps):
+                for step in steps:
+                    yield step
+            def shot(number):
+                u = np.zeros(1)
+                steps = shots.steps(6, {{"u": u}}, interval_steps=1)
+                for step in {steps}:
+                    u += np.sum(step)
+                    if halyard.incarnation() == 0 and u[0] >= 10:
+                        [loop.wait() for loop in shots._loops], shots.group.sync()
+                        os.kill(os.getpid(), 9)
+                return u[0]
+            print(shots.run(lambda: shots.sum(shot)))
+            """, "--restarts", 1)
+        return run.stdout.split()[0], run.stderr
+
+    def test_what_counts_or_collects_them_gets_all_of_them(self) -> None:
+        for steps, right in {"list(steps)": "15.0", "enumerate(steps)": "30.0", "reversed(list(steps))": "15.0",
+                             "[each for each in steps]": "15.0", "enumerate(handed_on(steps))": "30.0",
+                             "list(steps) if halyard.rank() else steps": "15.0"}.items():
+            with self.subTest(steps):
+                total, errors = self.restarted(steps)
+                self.assertEqual(total, right)
+                self.assertIn("will repeat this loop from step 0", errors)
+
+    def test_a_for_statement_draws_no_warning(self) -> None:
+        total, errors = self.restarted("steps")
+        self.assertEqual(total, "15.0")
+        self.assertNotIn("will repeat", errors)
+
+
 class InnerStart(Running):
     def test_a_restart_finds_the_very_state_from_which_an_inner_loop_began(self) -> None:
         run = self.job(1, """
@@ -161,6 +198,7 @@ class RefusedSums(Running):
                             "shots.sum(lambda number: [1.0])": "not list",
                             "shots.sum(lambda number: shots.sum(abs))": "not inside a shot",
                             "shots.sum(lambda number: len(list(zip(shots.steps(3, {}), shots.steps(3, {})))))": "must run in turn",
+                            "shots.sum(lambda number: len(list(steps := shots.steps(3, {})) + list(steps)))": "only once",
                             "shots.steps(3, {})": "only a shot may call steps",
                             "halyard.Checkpoint({})": "only a shot may make a Checkpoint"}.items():
             with self.subTest(work):
@@ -197,7 +235,9 @@ class ShortShots(Running):
             time.monotonic = lambda: clock[0]
             def shot(number, seconds):
                 clock[0] += seconds * (number == 1)
-                steps = [(step, len(halyard._job.open_checkpoints)) for step in shots.steps(2, state, empty=["u"])]
+                steps = []
+                for step in shots.steps(2, state, empty=["u"]):
+                    steps.append((step, len(halyard._job.open_checkpoints)))
                 assert not state["u"][1].any() and state["v"].all()
                 state["u"][1] += 1
                 print(steps[1][1] - 1, end="")
@@ -214,7 +254,10 @@ class ShortShots(Running):
             time.monotonic = lambda: clock[0]
             def shot(number, steps, seconds):
                 clock[0] += seconds
-                print(max(len(halyard._job.open_checkpoints) - 1 for _ in shots.steps(steps, {{"u": np.ones(3)}})), end="")
+                objects = []
+                for _ in shots.steps(steps, {{"u": np.ones(3)}}):
+                    objects.append(len(halyard._job.open_checkpoints) - 1)
+                print(max(objects), end="")
             shots = halyard.Shots(1)
             shots.run(lambda: [shots.sum(shot, *each) for each in {sums}])
             """).stdout.strip()

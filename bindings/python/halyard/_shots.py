@@ -6,13 +6,13 @@ of the checkpoint is a *round*, in which each group does one shot. Each sum's re
 from __future__ import annotations
 
 import hashlib
-import itertools
 import operator
 import os
 import pickle
 import time
+import warnings
 from types import SimpleNamespace
-from typing import Any, Callable, Iterator, Sequence, TypeVar
+from typing import Any, Callable, Iterable, Iterator, Sequence, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -24,6 +24,7 @@ from ._group import Group, world
 from ._library import private
 from ._span import span
 from ._state import Entries, named_arrays
+from ._steps import Steps
 
 Result = TypeVar("Result")
 
@@ -132,11 +133,12 @@ class Shots:
             self._records[index] = pickle.dumps(self._total)
         return self._total
 
-    def steps(self, count: int, state: Entries | SimpleNamespace, *, empty: bool | Sequence[str] = False, **options: Any) -> Iterator[int]:
+    def steps(self, count: int, state: Entries | SimpleNamespace, *, empty: bool | Sequence[str] = False, **options: Any) -> Iterable[int]:
         """For a shot's time loop, as in ``for step in shots.steps(1000, {"u": u})``. Collective over :attr:`group`.
 
         After a failure it restores the ``state``, and begins at a later step, if the shot was long enough to be worth a
-        save. The ``state`` and the ``options`` are as for a :class:`Checkpoint`. A shot may have several such loops in turn.
+        save. Inside anything but a ``for`` statement, such as ``enumerate``, it always begins at 0.
+        The ``state`` and the ``options`` are as for a :class:`Checkpoint`. A shot may have several such loops in turn.
         The entries that ``empty`` names, or with True all, are filled with zeros before step 0.
         """
         if self._loops is None:
@@ -147,21 +149,33 @@ class Shots:
         self._turn += 1
         entries = vars(state) if isinstance(state, SimpleNamespace) else state
         cleared = list(entries) if empty is True else [empty] if isinstance(empty, str) else list(empty or ())
-        if not self._lengths.needs_object(count, bool(options or os.environ.get("HALYARD_REHEARSAL"))):
-            for _, array in named_arrays({name: entries[name] for name in cleared}):
-                array[...] = np.zeros((), array.dtype)
-            return itertools.chain(self._note_beginning(), _timed_steps(count))
-        # It may be saved though its sum's arguments are not, so the name must tell it from a loop with others.
-        options.setdefault("name", f"shot-{self._number}-loop-{self._turn}-{self._digests[-1].hex()}")
-        self._loops.append(Checkpoint(state, group=self.group, **options))
-        self._loops[-1].mark_repeatable()
-        for name in cleared:
-            self._loops[-1].mark_empty(name)
-        return itertools.chain(self._note_beginning(), self._loops[-1]._steps(count))
+        loops, turn = self._loops, self._turn
 
-    def _note_beginning(self) -> Iterator[int]:
-        self._begun_turn = self._turn
-        yield from ()
+        def begin(may_skip: bool) -> Iterator[int]:
+            if self._loops is not loops or self._begun_turn >= turn:
+                raise ValueError("the steps of a shot can be looped over only once, and in that shot; call steps again")
+            self._begun_turn = turn
+            if not self._has_object(count, bool(options), may_skip):
+                for _, array in named_arrays({name: entries[name] for name in cleared}):
+                    array[...] = np.zeros((), array.dtype)
+                return _timed_steps(count)
+            # It may be saved though its sum's arguments are not, so the name must tell it from a loop with others.
+            options.setdefault("name", f"shot-{self._number}-loop-{turn}-{self._digests[-1].hex()}")
+            loops.append(Checkpoint(state, group=self.group, **options))
+            loops[-1].mark_repeatable()
+            for name in cleared:
+                loops[-1].mark_empty(name)
+            return loops[-1]._steps(count)
+
+        return Steps(begin)
+
+    def _has_object(self, count: int, has_options: bool, may_skip: bool) -> bool:
+        if not self._lengths.needs_object(count, has_options or bool(os.environ.get("HALYARD_REHEARSAL"))):
+            return False
+        if not may_skip:
+            warnings.warn("a restart will repeat this loop from step 0; to save it, write `for step in shots.steps(...):` "
+                          "with nothing around the call, and in no generator", stacklevel=4)
+        return bool(self.group.allgather(int(may_skip)).all())
 
     def _require_whole_sums(self) -> None:
         if self._left_by:
