@@ -13,6 +13,7 @@ unless it has `start_again_if_lost`, and the next job starts it afresh.
 An entry for each waiting task would have kept its step for the message too, but takes some 700 bytes in a record that every launcher copies. The first try put the check into the planner's choice,
 and changed nothing: no rank asks the planner about an object that the record does not have.
 
-**Limit.** A waiting task that has lost all files of one loop, and kept those of another, computes the first again in silence.
+**Second fix.** A task that had lost all files of one loop, and kept those of another, still computed the first again in silence. The record now has such a set for each object. A task leaves it when its own entry has the checkpoint.
+Tasks whose loops have the same name and description share their ranges. Otherwise each waiting loop costs some 20 bytes. An inner loop is not missed if its outer one is lost too.
 
 **Test.** `AbsentDisks.AWaitingTask...` in `store_simulation`.

@@ -66,6 +66,32 @@ TEST_F(AbsentDisks, AWaitingTaskResumesIfItsDiskStays) {
   EXPECT_EQ(reply.step, 20U);
 }
 
+TEST_F(AbsentDisks, AWaitingTaskIsToldOfALostLoopBesideOneThatStays) {
+  Group lost(1, {0}, 100), kept(2, {0}, 100), fresh(3, {0}, 100);
+  lost.task = kept.task = fresh.task = 8;
+  const auto end_others = [&] {
+    for (int turn = 0; turn < 100 && !job->runs(8); ++turn) {
+      if (job->runs(turn % 8)) job->end_task(turn % 8, false);
+      job->run_for(1s);
+    }
+  };
+  for (const auto& [machine, loop] : {std::pair(0, &lost), std::pair(1, &kept)}) {
+    start(on({machine}), {}, "solver", 9);
+    end_others();
+    loop->restore(*job), save(*loop, {20});
+    job->end_task(8, false);
+  }
+  start(on({0, 1, 2}), {}, "solver", 9);
+  job->run_for(15s);
+  ASSERT_FALSE(job->runs(8));
+  job->hosts[0].crash();
+  job->run_for(60s);
+  end_others();
+  EXPECT_EQ(kept.restore(*job).found, Found::kPart);
+  EXPECT_EQ(fresh.restore(*job).found, Found::kNothing);
+  EXPECT_EQ(lost.restore(*job).found, Found::kLost);
+}
+
 TEST_F(AbsentDisks, HalfAreTooFewUnlessTheUserInsists) {
   for (const int half : {1, 2, 3}) {
     disks = empty_disks(12);

@@ -348,7 +348,7 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
           known = with_former_commands(requester, catalog, reports);
 
   std::vector<CatalogChange> changes;
-  TaskSet saved_tasks;
+  std::map<record::ObjectId, TaskSet> saved_tasks;
   for (auto& [key, evidence] : objects) {
     const auto [world, id] = key;
     const StoredObject& earlier = catalog.object(world, id);
@@ -357,8 +357,8 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
     if (requester && (!evidence.requester || !requester->takes_sample)) evidence.requester = requester;
     StoredObject object = choose_object(key, evidence, job);
     if (!record.worlds.contains(world) && !object.is_kept_on_disk()) {
-      if (object.saved && object.saved->checkpoint.is_task && !catalog.saved_tasks.contains(world))
-        saved_tasks.add(world);
+      if (object.saved && object.saved->checkpoint.is_task && !catalog.was_only_seen(world, id))
+        saved_tasks[id].add(world);
     } else if (encoding::encode(earlier) != encoding::encode(object)) {
       changes.push_back({world, CatalogChange::Resume{id, std::move(object)}});
     }

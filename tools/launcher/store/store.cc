@@ -44,6 +44,16 @@ std::array<record::ObjectId, 3> names_of(const StoreRequest& asked) {
   return {asked.object, asked.former_objects[0], asked.former_objects[1]};
 }
 
+// A task that waits has no entry, so the loss of all of an object's files shows only when the task asks for it.
+bool was_lost_while_waiting(const record::Record& record, record::WorldId task, const StoreRequest& asked) {
+  const record::Catalog& catalog = record.catalog;
+  const auto was_seen = [&](record::ObjectId id) { return catalog.was_only_seen(task, id); };
+  if (catalog.of(task).objects.empty() && catalog.of(task).forgotten.empty())
+    return std::ranges::any_of(catalog.saved_tasks, [&](const auto& each) { return each.second.contains(task); });
+  // The loss of an outer loop has been told, and speaks for those inside it.
+  return record.has_lost_host() && std::ranges::any_of(names_of(asked), was_seen) && !was_seen(asked.outer_object);
+}
+
 bool is_valid(Shard shard) { return shard.data >= 1 && shard.data <= record::kMostDataShards; }
 
 bool is_well_formed(const Body& body) {
@@ -289,8 +299,7 @@ Answer Store::answer_with_nothing(const Request& request) {
   if (const record::Forgotten* last = stored.find_forgotten(request.asked.object))
     return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
   if (std::optional<Answer> refused = refuse_or_warn_of_unclaimed(request)) return std::move(*refused);
-  // A task that waits has no entry, so the loss of all its files shows only now.
-  if (context_.catalog().saved_tasks.contains(request.world) && stored.objects.empty() && stored.forgotten.empty())
+  if (was_lost_while_waiting(*context_.record, request.world, request.asked))
     return report_loss(request, {},
                        fmt::format("task {} had saved, but the machines that held its files are no longer in this job; "
                                    "run the survey again, with those machines if you can",

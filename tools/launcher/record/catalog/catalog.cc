@@ -112,7 +112,9 @@ struct CatalogEditor {
     catalog.least_run = std::max(catalog.least_run, change.least);
   }
 
-  void operator()(const CatalogChange::NoteSavedTasks& change) const { catalog.saved_tasks.add(change.tasks); }
+  void operator()(const CatalogChange::NoteSavedTasks& change) const {
+    for (const auto& [object, tasks] : change.tasks) catalog.saved_tasks[object].add(tasks);
+  }
 
   void operator()(const CatalogChange::Resume& change) const {
     if (!catalog.may_resume(world, change.object)) return;
@@ -120,6 +122,13 @@ struct CatalogEditor {
     StoredObject& object = stored.objects[change.object];
     const bool was_kept = object.state == State::kKeeping;
     object.revise(change.choice);
+    if (object.saved && catalog.was_only_seen(world, change.object)) {
+      TaskSet& tasks = catalog.saved_tasks[change.object];
+      TaskSet own;
+      own.add(world);
+      tasks = tasks.without(own);
+      if (tasks.empty()) catalog.saved_tasks.erase(change.object);
+    }
     // The copies go, so nothing that their holders have acknowledged may count any more.
     if (was_kept && object.state == State::kFound && !stored.layouts.empty())
       stored.layouts.emplace(++catalog.last_serial, stored.layouts.rbegin()->second);
@@ -235,6 +244,10 @@ const StoredObject& Catalog::object(WorldId world, ObjectId object) const {
 
 const Ring& Catalog::latest_ring() const {
   return entry_or_empty(rings, rings.empty() ? kNoSerial : rings.rbegin()->first);
+}
+
+bool Catalog::was_only_seen(WorldId task, ObjectId object) const {
+  return entry_or_empty(saved_tasks, object).contains(task);
 }
 
 bool Catalog::may_resume(WorldId world, ObjectId id) const {

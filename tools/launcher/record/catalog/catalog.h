@@ -60,7 +60,8 @@ struct Catalog {
   std::map<Serial, Ring> rings;  // those in use
   std::map<WorldId, WorldCatalog> worlds;
   std::vector<SameWork> same_work;  // as the founders' disks had it
-  TaskSet saved_tasks;              // of which the disks have shown a checkpoint while they waited
+  // The tasks of which the disks have shown that object's checkpoint while they waited, and whose entry lacks it.
+  std::map<ObjectId, TaskSet> saved_tasks;
   std::vector<Token> relieved;      // for the next layouts
   uint32_t saves_until_relief = 0;  // before that may change again
   HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, worlds, same_work, saved_tasks, relieved,
@@ -70,6 +71,8 @@ struct Catalog {
   const WorldCatalog& of(WorldId world) const;
   const StoredObject& object(WorldId world, ObjectId object) const;
   const Ring& latest_ring() const;
+
+  bool was_only_seen(WorldId task, ObjectId object) const;  // see `saved_tasks`
 
   // Whether no rank can yet have been given the object's state, or been told that it has none.
   bool may_resume(WorldId world, ObjectId id) const;
@@ -181,7 +184,7 @@ struct CatalogChange {
     HALYARD_FIELDS(least)
   };
   struct NoteSavedTasks {
-    TaskSet tasks;
+    std::map<ObjectId, TaskSet> tasks;
     HALYARD_FIELDS(tasks)
   };
   // Takes up an earlier job's checkpoint.
