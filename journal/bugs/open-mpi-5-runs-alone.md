@@ -12,9 +12,16 @@
 
 **Cost.** One search of the standard error. A rank that prints the same sentence there for another reason ends its job. The ranks run on for a quarter of a second or so, in which they can print a wrong result.
 
+## If the wrapper hides the warning
+
+The launcher sees nothing if the wrapper also redirects the standard error, or drops `PMI_FD`, without which there is no warning.
+
+**Fix.** `halyard_init` notes that the process lacks the launcher's `PMIX_NAMESPACE`. Such a process asks whether Open MPI has started before each save, in `halyard_finalize` and on exit, and tells the launcher over its socket. No other process pays anything.
+`launch.ServingPmix` has three orders of the calls, and gave status 0 without the fix.
+
+**Weighed.** `halyard_init` could put the variables back, or set one that makes `MPI_Init` fail. But `setenv` races with the program's threads, and reaches children that are meant to run alone.
+
 ## What is left
 
-Neither has an expected failure, since each needs an MPI that Debian 12 lacks.
-
-- The launcher sees nothing if the wrapper also redirects the standard error, or drops `PMI_FD`, without which there is no warning. A later Open MPI may word it otherwise. `halyard_init` still refuses, if MPI has been started by then.
+- A program that never calls Halyard has only the warning, as it has under `mpirun`.
 - With [PMIx 7](../other-toolchains.md#pmix-7), `MPI_Init` fails at once under `halyard run`.

@@ -10,6 +10,7 @@
 #include "api/boundary.h"
 #include "base/mpi_progress.h"
 #include "base/start_up.h"
+#include "bootstrap/lone_mpi.h"
 #include "checkpoint/files/exit.h"
 #include "checkpoint/files/output_files.h"
 #include "collective/finalize_barrier.h"
@@ -282,6 +283,7 @@ halyard_status halyard_finalize() {
     const std::lock_guard lock(lifetime);
     const bool restarts = process().agent().bootstrap().launch().restarts;
     look_for_mpi();
+    refuse_lone_mpi();
     finalized = true;
     const std::optional<halyard_init_options> options = std::exchange(options_to_rejoin_with, std::nullopt);
     try {

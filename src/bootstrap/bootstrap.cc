@@ -1,6 +1,5 @@
 #include "bootstrap/bootstrap.h"
 
-#include <dlfcn.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -13,6 +12,7 @@
 #include "base/start_up.h"
 #include "base/text.h"
 #include "bootstrap/control.h"
+#include "bootstrap/lone_mpi.h"
 #include "bootstrap/lone_ranks.h"
 #include "bootstrap/sources.h"
 #include "path/sockets.h"
@@ -114,33 +114,6 @@ bool has_inherited_pmi_variables() {
   return kIsInherited;
 }
 
-bool has_started_open_mpi_alone() {
-  const std::unique_ptr<void, int (*)(void*)> library(dlopen("libmpi.so.40", RTLD_LAZY | RTLD_NOLOAD), dlclose);
-  if (!library) return false;
-  const auto ask = [&](const char* name, auto... arguments) {
-    int answer = 0;
-    if (void* call = dlsym(library.get(), name))
-      reinterpret_cast<int (*)(decltype(arguments)..., int*)>(call)(arguments..., &answer);
-    return answer;
-  };
-  // A program that names MPI_COMM_WORLD has the only copy of it that is in use.
-  void* world = dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world");
-  if (!world) world = dlsym(library.get(), "ompi_mpi_comm_world");
-  return world && ask("MPI_Initialized") != 0 && ask("MPI_Finalized") == 0 && ask("MPI_Comm_size", world) == 1;
-}
-
-// That happens if a wrapper drops the variables that lead it to our launcher. A rank may have started mpirun, though.
-void refuse_open_mpi_singleton(const halyard_init_options* options) {
-  const char* ranks = std::getenv("PMI_SIZE");
-  if (!std::getenv("HALYARD_LAUNCHER_FD") || !ranks || ranks == std::string_view("1")) return;
-  if (std::getenv("OMPI_COMM_WORLD_SIZE") || (options && options->allgather && options->ranks > 1)) return;
-  if (has_started_open_mpi_alone())
-    fail(HALYARD_LAUNCH_FAILED,
-         "Open MPI has not found halyard run, so MPI_COMM_WORLD has one rank in place of {}; a wrapper must pass on "
-         "the variables OMPI_MCA_* and PMIX_*",
-         ranks);
-}
-
 }  // namespace
 
 bool await_socket(int socket, short events, Time deadline) {
@@ -183,7 +156,7 @@ void fail_overdue() {
 }
 
 std::unique_ptr<Bootstrap> Bootstrap::open(const Settings& settings, const halyard_init_options* options) {
-  refuse_open_mpi_singleton(options);
+  watch_for_lone_mpi(options);
   if (settings.is_rejoining && (!std::getenv("HALYARD_LAUNCHER_FD") || (options && options->allgather)))
     fail(HALYARD_LAUNCH_FAILED, "{}", kRestartsNeeded);
   if (options && options->allgather) return open_gathered(settings, std::make_shared<Callback>(*options));

@@ -58,6 +58,7 @@ struct Report {
     kRecut,  // ahead of a save: a `step` of 1 says that no other shape can go on from it, and it carries a file with
              // why
     kGridTakesCuts,  // it has made one that would, whose digest_of_grid_size is in `step`
+    kLoneMpi,        // its Open MPI has started as a job of one
   };
 
   Kind kind{};

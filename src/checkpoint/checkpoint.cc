@@ -5,6 +5,7 @@
 #include "base/digest.h"
 #include "base/mpi_progress.h"
 #include "base/threads.h"
+#include "bootstrap/lone_mpi.h"
 #include "checkpoint/declared_inputs.h"
 #include "checkpoint/files/output.h"
 #include "checkpoint/identity_vote.h"
@@ -371,6 +372,7 @@ Duration Checkpoint::copy_state() {
 void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is_periodic) {
   const ScopedSpan span(session_.agent().recorder(), Span::Kind::kSave, step);
   finish_save();
+  refuse_lone_mpi();  // whose state no later job may resume
   outcome_ = {.step = step,
               .distance = storage_->odometer().distance(),
               .reason = reason,

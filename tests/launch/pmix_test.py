@@ -134,6 +134,14 @@ class ServingPmix(LaunchTest):
             self.assertIn("MPI_COMM_WORLD has one rank in place of 2", job.err)
             self.expect(self.run_job(1, *program, use), 0)
 
+    def test_so_are_they_if_mpi_starts_after_halyard_and_the_wrapper_hides_every_word(self) -> None:
+        wrapper = 'unset OMPI_MCA_schizo PMI_FD ${!PMIX_*}; TMPDIR=$(mktemp -dp "$0") exec "$@" 2>/dev/null'
+        program = [*SHARED_MEMORY_ONLY, "bash", "-c", wrapper, self.folder, BINARY]
+        for use in "first", "outside", "before":
+            self.expect(self.run_job(2, *program, use), 1, "Open MPI has not found halyard run")
+        self.expect(self.run_job(1, *program, "first"), 0)
+        self.expect(self.run_job(2, *PROGRAM, "outside"), 0)
+
     def test_nor_do_they_run_alone_if_there_is_no_port(self) -> None:
         job = self.run_job(2, "bash", "-c", 'unset ${!PMIX_*}; TMPDIR=$0 exec "$@"', self.folder, *PROGRAM, "never")
         self.assertNotEqual(job.wait(), 0, job)

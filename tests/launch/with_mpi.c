@@ -5,6 +5,9 @@
  *   launcher   all of them form one, and Halyard asks the launcher, as MPI did
  *   crash      as launcher, but in the first incarnation the last rank is killed while the others are in MPI
  *   pause      as launcher, but the first incarnation never ends
+ *   first      as launcher, but halyard_init comes before MPI_Init
+ *   outside    as first, and MPI_Finalize comes before halyard_finalize
+ *   before     Halyard's job has ended before MPI_Init
  *   desert     the last rank exits without MPI_Finalize
  *   abort      the last rank calls MPI_Abort
  *
@@ -37,7 +40,19 @@ static void start_from(MPI_Comm communicator) {
   require(halyard_init(&options));
 }
 
+static int start_after_halyard(const char* use) {
+  if (halyard_init(NULL) != HALYARD_OK) return 9;
+  if (strcmp(use, "before") == 0 && halyard_finalize() != HALYARD_OK) return 9;
+  MPI_Init(NULL, NULL);
+  if (strcmp(use, "first") == 0) halyard_finalize();
+  MPI_Finalize();
+  if (strcmp(use, "outside") == 0) halyard_finalize();
+  return 0;
+}
+
 int main(int argc, char** argv) {
+  if (strcmp(argv[1], "first") == 0 || strcmp(argv[1], "outside") == 0 || strcmp(argv[1], "before") == 0)
+    return start_after_halyard(argv[1]);
   MPI_Init(&argc, &argv);
   int rank = 0;
   int ranks = 0;

@@ -31,10 +31,7 @@ void LocalRanks::look_for_core_dumps(Rank from) {
 }
 
 void LocalRanks::refuse_lone_mpi(const RankProcess& process) {
-  if (parts_.output.take_lone_mpi(process.pid()))
-    listener_.on_start_failed(process.rank(),
-                              "Open MPI has not found halyard run, so each rank would run alone; a wrapper must pass "
-                              "on the variables PMIX_*");
+  if (parts_.output.take_lone_mpi(process.pid())) listener_.on_start_failed(process.rank(), kLoneMpiReason);
 }
 
 // The rank counts as having exited, so that the next incarnation can start. The dump goes on.

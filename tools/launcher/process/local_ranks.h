@@ -12,6 +12,9 @@
 
 namespace halyard::launcher {
 
+constexpr const char* kLoneMpiReason =
+    "Open MPI has not found halyard run, so each rank would run alone; a wrapper must pass on the variables PMIX_*";
+
 class LocalRanks {
  public:
   class Listener : public RankProcess::Listener, public PmiServer::Listener, public PmixServer::Listener {

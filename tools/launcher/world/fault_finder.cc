@@ -84,6 +84,8 @@ void FaultFinder::on_report(RankProcess& process, const Report& report) {
       return judge(blame(Cause::Kind::kConsequence, process, {"called halyard_rejoin"}), false);
     case Report::Kind::kWrongLevels:  // at once, since another member may exit before it does
       return find(blame(Cause::Kind::kFatal, process, {"has found that a restart gives it wrong time levels"}));
+    case Report::Kind::kLoneMpi:
+      return on_start_failed(process.rank(), kLoneMpiReason);
     case Report::Kind::kMustNotRestart:
       refused_.insert(process.rank());
       return;
