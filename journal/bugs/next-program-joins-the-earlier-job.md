@@ -18,4 +18,11 @@ A model tester of that fix showed, in `pool-before-init-fails-the-rank`, that a 
 and with `--restarts` the script starts again. The test is `launch.OneProgram`.
 
 **What has no fix.** In `./a x; ./a y` the mixed ranks make the very calls of a right job that gives each rank its own arguments. With one rank on each host, `old/a; new/a` is likewise just a program that each host has built for itself.
-That rank has run one program too few, so the incarnation fails, and [a restart refuses the mixed checkpoint](two-programs-in-one-checkpoint.md). `known_bug.mixed_programs` shows it, with one executable run twice. Write `&&`, or `set -e`.
+
+**Third fix.** That rank has run one program too few, so in the end the others wait for it in vain. The job used to restart then, from what the mixture had saved and printed, and end with status 0.
+Now that failure is final, if the waiting program could have been let into the job before it, or waits inside MPI and has not yet said what it is. `launch.RunTwice` failed without this.
+
+**Cost.** In `./a x; ./a y; true`, a second run that dies before it loads the library ends the job too, since the launcher sees the very same. With `&&` both deaths restart it.
+
+**What is left** takes a second failure, during the mixed run. [The restart then refuses the mixed checkpoint](two-programs-in-one-checkpoint.md), with the exceptions on that page. Runs that each give their own `description` never share an object.
+A library preloaded into the shell could see the death itself. It was not built, since it would enter every wrapper of every job, and still miss static shells and containers.

@@ -47,6 +47,10 @@ ProgramMark ProgramMark::of_this_process(const Settings& settings) {
           .may_differ = settings.mixed_programs};
 }
 
+bool may_be_mixed(const ProgramMark& one, const ProgramMark& other) {
+  return (one.may_differ && other.may_differ) || are_one_program({one, 0}, {other, 1});
+}
+
 // Each rank is held against the first of its application that allows no mixture, and the first such on its host.
 std::optional<Error> find_other_program(std::span<const PlacedProgram> programs) {
   constexpr HostIndex kAnywhere = -1;

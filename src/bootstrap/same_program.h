@@ -28,6 +28,8 @@ struct PlacedProgram {
   uint32_t application = 0;  // its place in a foreign launcher's list, as in `mpirun a : b`
 };
 
+// Whether a job might let in a rank that runs the one, beside ranks that run the other.
+bool may_be_mixed(const ProgramMark& one, const ProgramMark& other);
 // The error for every rank, if two differ without having said so. `programs` are in the order of the ranks.
 std::optional<Error> find_other_program(std::span<const PlacedProgram> programs);
 // No rank knows the name of another's program, so each adds its own.

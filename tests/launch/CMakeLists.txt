@@ -27,7 +27,7 @@ halyard_python_tests(launch endings_test.py Statuses Patience StartUp Input Chan
                      DrainAsTheJobFinalizes BatchScript)
 halyard_python_tests(launch beginnings_test.py SecondJob EveryHostLost NotesOnLoopback ClearedEnvironment ClosedDescriptors)
 halyard_python_tests(launch unwatched_test.py InInit LateInInit NoRankLeft Wrapped Abort)
-halyard_python_tests(launch wrappers_test.py AfterFinalize BeforeInit Resigned Helpers Signals Families StoppedLauncher StoppedRank Aborts AbortsBesideMpi)
+halyard_python_tests(launch wrappers_test.py AfterFinalize BeforeInit RunTwice Resigned Helpers Signals Families StoppedLauncher StoppedRank Aborts AbortsBesideMpi)
 set_tests_properties(launch.Resigned launch.Helpers launch.Families launch.StoppedLauncher launch.StoppedRank launch.AbortsBesideMpi PROPERTIES LABELS unsanitized)
 halyard_python_tests(launch input_test.py SameInput KeptInput Delivery)
 set_tests_properties(launch.KeptInput launch.LongNotice PROPERTIES LABELS unsanitized)
@@ -77,9 +77,6 @@ halyard_python_tests(launch address_limit_test.py OwnAddressLimit)
 set_tests_properties(launch.OwnAddressLimit PROPERTIES LABELS unsanitized)
 
 halyard_python_tests(launch open_bugs_test.py Controls)
-halyard_known_bug(mixed_programs SHOWS "two different programs were let into one job"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
-                  TRIGGER MixedPrograms CONTROL Controls.test_a_script_that_stops_at_a_failure_starts_again)
 halyard_known_bug(two_traps SHOWS "the wrapper's trap did not run"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER TwoTraps CONTROL TwoTraps.control)
 if(mpich_VERSION VERSION_LESS 5)

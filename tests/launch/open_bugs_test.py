@@ -3,18 +3,11 @@ import signal
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
-from launching import MEMBER, PROGRAMS
+from launching import PROGRAMS
 from wrappers_test import FINISHER
 
 
 class Cases(EndingsTest):
-    def run_two_programs(self, between: str) -> None:
-        """Rank 1's first program is killed once before it has loaded the library."""
-        first = f"sh -c '[ $HALYARD_RANK = 1 ] && mkdir {self.stop_file} 2>/dev/null && kill -KILL $$; exec {MEMBER}'"
-        job = self.run_job(2, "sh", "-c", f"{first} {between} {MEMBER}", options=RESTARTS)
-        job.wait()
-        self.assertEqual(job.out.count("rank 1 of 2"), 2, "two different programs were let into one job")
-
     def print_line(self, mebibytes: int) -> None:
         """Rank 0 ends its line only when rank 1's has been read."""
         script = f"""cd {self.folder}; after() {{ until [ -e $1 ]; do sleep 0.02; done; }}
@@ -60,15 +53,7 @@ class EarlyLoneAbort(Cases):
         self.assert_ends_the_job("launch_aborter_mpich", self.stop_file, 42)
 
 
-class MixedPrograms(Cases):
-    def test_a_ranks_second_program_does_not_join_the_others_first(self) -> None:
-        self.run_two_programs(";")
-
-
 class Controls(Cases):
-    def test_a_script_that_stops_at_a_failure_starts_again(self) -> None:
-        self.run_two_programs("&&")
-
     def test_a_line_of_4_mib_is_forwarded_whole(self) -> None:
         self.print_line(4)
 

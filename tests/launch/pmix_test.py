@@ -125,6 +125,12 @@ class ServingPmix(LaunchTest):
     def test_so_does_one_that_never_calls_mpi_finalize(self) -> None:
         self.expect(self.run_job(2, *PROGRAM, "desert", GRACE="0"), 1, "rank 1 exited without finalizing")
 
+    def test_no_restart_follows_if_its_script_has_skipped_a_run(self) -> None:
+        script = '[ $HALYARD_RANK = 1 ] || "$@"; "$@"'
+        job = self.run_job(2, "sh", "-c", script, "script", *PROGRAM, "launcher", options=["--restarts", 1], GRACE="0")
+        self.expect(job, 1, "its script may have skipped a run")
+        self.assertNotIn("restarting", job.err)
+
     def test_ranks_that_a_wrapper_makes_start_alone_are_refused(self) -> None:
         program = [*SHARED_MEMORY_ONLY, "bash", "-c", 'unset OMPI_MCA_schizo PMI_FD ${!PMIX_*}; TMPDIR=$(mktemp -dp "$0") exec "$@"',
                    self.folder, BINARY]

@@ -57,6 +57,27 @@ class AfterFinalize(EndingsTest):
         self.expect(self.run_job(2, *inside(overtake, 0)), 1, "died after finalizing")
 
 
+class RunTwice(EndingsTest):
+    def script(self, then: str, first: object = MEMBER) -> list[str]:
+        """Rank 1's first program is killed once before it has loaded the library."""
+        dying = f"sh -c '[ $HALYARD_RANK = 1 ] && mkdir {self.stop_file} 2>/dev/null && kill -KILL $$; exec {first}'"
+        return ["sh", "-c", f"{dying} {then}"]
+
+    def test_no_restart_goes_on_from_a_ranks_second_run_among_the_others_first(self) -> None:
+        job = self.run_job(2, *self.script(f"; {MEMBER}"), options=RESTARTS, GRACE="0")
+        self.expect(job, 1, "its script may have skipped a run")
+        self.assertNotIn("restarting", job.err)
+
+    def test_a_script_that_stops_at_a_failure_starts_again(self) -> None:
+        job = self.run_job(2, *self.script(f"&& {MEMBER}"), options=RESTARTS)
+        self.expect(job, 0)
+        self.assertEqual(job.out.count("rank 1 of 2"), 2, job)
+
+    def test_so_does_one_that_hides_the_death_of_another_program(self) -> None:
+        script = f"{MEMBER}; {self.script('; true', f'{FINISHER} exit 0')[-1]}"
+        self.expect(self.run_job(2, "sh", "-c", script, options=RESTARTS), 0, "restarting")
+
+
 class BeforeInit(EndingsTest):
     def script(self, number: int, then: str = "") -> list[object]:
         """Rank 1's first program ends once before it joins."""

@@ -167,6 +167,7 @@ void Admission::make_table() {
   exited_.clear();
   std::ranges::transform(gathered_, std::back_inserter(table_), &Entry::endpoint);
   for (const Entry& entry : own_) table_[entry.rank] = entry.endpoint;
+  if (!own_.empty()) program_ = own_.front().program;
   began_ = std::min(began_, now() - seconds_run_ * 1s);
   if (!has_mpi_) host_.relay.add_job(job(), table_);
 }
@@ -236,6 +237,16 @@ std::optional<Rank> Admission::awaited_in_vain() const {
     return rank;
   const std::optional<Rank> rank = gather_.absent(mesh::Topic::kEndpoints);
   return rank && state_ < State::kGathered && ranks_.count(is_waiting) > 0 ? rank : std::nullopt;
+}
+
+bool Admission::may_have_mixed_runs() const {
+  const bool is_in_mpi = ranks_.pmi().barrier_in_progress() || ranks_.pmix().fence_in_progress();
+  const auto may_repeat = [&](const RankProcess& process) {
+    // One that starts MPI first has not yet said which program it is.
+    return is_waiting(process) ? may_be_mixed(process.application().program, *program_)
+                               : is_in_mpi && process.has_finalized();
+  };
+  return have_met_ && program_ && ranks_.count(may_repeat) > 0;
 }
 
 void Admission::tell_ranks(std::span<const Verdict> verdicts) const {

@@ -28,6 +28,9 @@ class Admission {
   void excuse(Rank rank) { gather_.excuse(rank); }
   // Such a rank, of any host, for which one here is waiting.
   std::optional<Rank> awaited_in_vain() const;
+  // That rank has then run one program fewer than they. This says whether it may have left out an earlier one than the
+  // last, and brought its next to the others'.
+  bool may_have_mixed_runs() const;
   // Makes every call fail that involves those ranks.
   void tell_ranks(std::span<const Verdict> verdicts) const;
 
@@ -77,6 +80,7 @@ class Admission {
   LocalRanks& ranks_;
   Time& began_;
   bool has_mpi_ = false;
+  std::optional<ProgramMark> program_;  // of this host's first rank in the latest table
   bool have_met_ = false;
   std::vector<Bytes> addresses_;
   std::vector<Bytes> mpi_ports_;

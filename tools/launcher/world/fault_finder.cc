@@ -360,7 +360,11 @@ void FaultFinder::on_mtu_mismatch(Rank peer, bool is_hopeless) {
 }
 
 void FaultFinder::on_awaited_in_vain(Rank rank) {
-  find(blame(Cause::Kind::kExit, rank, {"exited while others waited for it"}));
+  if (!admission_.may_have_mixed_runs())
+    return find(blame(Cause::Kind::kExit, rank, {"exited while others waited for it"}));
+  find(blame(Cause::Kind::kFatal, rank,
+             {"exited while others waited for it; its script may have skipped a run and brought the next to the "
+              "others', so trust none of this job's output or checkpoints, and write && between the runs"}));
 }
 
 // A rank that is stopped is the likely cause of a failure that the others know only as a loss of touch.
