@@ -52,8 +52,8 @@ bool is_part_of_each_element(const CFI_cdesc_t* array, const GfortranDescriptor*
 // Describes the bytes of `own` in `array`, and returns that. An absent argument gives NULL.
 const CFI_cdesc_t* translate(const GfortranDescriptor* own, CFI_cdesc_t* array);
 // Points `view`, which has one more dimension, at the bytes of a class(*) variable. Returns the caller's `count` of
-// them, or REFUSED_COUNT.
-size_t view_as_bytes(void* const* variable, int rank, size_t count, CFI_cdesc_t* view);
+// them, or REFUSED_COUNT. `caller` is an address in the code that has described the variable.
+size_t view_as_bytes(void* const* variable, int rank, size_t count, const void* caller, CFI_cdesc_t* view);
 // Whether the descriptor shows a type with an allocatable component or a final procedure, as only flang's can.
 bool is_more_than_its_bytes(const CFI_cdesc_t* array);
 #define MORE_THAN_ITS_BYTES \

@@ -1,5 +1,6 @@
 // Reads gfortran's own descriptions of an argument, for what the standard's descriptor leaves out or gets wrong.
 #include "arrays.h"
+#include "callers.h"
 #include "errors.h"
 
 // As it has been laid out since version 8.
@@ -67,12 +68,15 @@ typedef struct {
   size_t length;  // of a string, and otherwise 0
 } DynamicType;
 
+enum { DERIVED_TYPE = 5 };         // in a descriptor's `type`
+enum { FIRST_WITH_NO_SPAN = 15 };  // see halyard_plain.F90
+
 static size_t refuse_count(const char* reason) {
   refuse(BAD_ARRAY, "%s", reason);
   return REFUSED_COUNT;
 }
 
-size_t view_as_bytes(void* const* variable, int rank, size_t count, CFI_cdesc_t* view) {
+size_t view_as_bytes(void* const* variable, int rank, size_t count, const void* caller, CFI_cdesc_t* view) {
   const GfortranDescriptor* array = rank > 0 ? (const void*)variable : NULL;
   const DynamicType* dynamic = array ? (const void*)&array->dim[rank] : (const void*)&variable[1];
   const size_t element_bytes = dynamic->type ? dynamic->type->bytes * (dynamic->length ? dynamic->length : 1) : 0;
@@ -91,6 +95,10 @@ size_t view_as_bytes(void* const* variable, int rank, size_t count, CFI_cdesc_t*
     view->dim[i + 1].sm = array->dim[i].stride * (CFI_index_t)element_bytes;
   }
   if (dynamic->type && dynamic->type->finalize) return refuse_count(MORE_THAN_ITS_BYTES);
+  if (array && count != 0 && array->type == DERIVED_TYPE && newest_gcc_around(caller) >= FIRST_WITH_NO_SPAN)
+    return refuse_count(
+        "this program has code from GCC 15 or later, whose arrays of a derived type an older gfortran's module would "
+        "misread; build the module and the program with one gfortran, as share/halyard/fortran/CMakeLists.txt says");
   if (array && count != 0 && (array->span > element_bytes || array->element_bytes != element_bytes))
     return refuse_count(
         "gfortran may misplace a part of each element, such as cells%inner, or a polymorphic array; copy the part to "

@@ -9,7 +9,7 @@ typedef const GfortranDescriptor* Other;  // a type(*) one
 #define DESCRIBED(other) translate(other, NEW_DESCRIPTOR)
 #define VIEW_Typed(variable, rank)          \
   CFI_cdesc_t* const view = NEW_DESCRIPTOR; \
-  const size_t count = view_as_bytes(variable, rank, *bytes, view)
+  const size_t count = view_as_bytes(variable, rank, *bytes, __builtin_return_address(0), view)
 #define VIEW_Other(variable, rank)                     \
   const CFI_cdesc_t* const view = DESCRIBED(variable); \
   const size_t count = *bytes

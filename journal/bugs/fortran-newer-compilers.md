@@ -23,7 +23,25 @@ So an array's form can either move a right program's elements or refuse a wrong 
 
 **Cost.** With gfortran 15 and later, as with 12, an assumed rank does not compile. With 16 a scalar `c_ptr`, which was refused, does not link.
 
-## What is left
+## An older module file
 
-- With gfortran 15 and later, an *array* of a type with an allocatable component is not refused: `known_bug.fortran.AllocatableInAnArray`, which exists only with those compilers.
-- gfortran 16 reads the module file of gfortran 12, such as the archive's, without a word. Its arrays then reach the `class(*)` forms with no span. In `fortran.forms` good arrays were refused, and a pointer to a component can give the wrong bytes. The descriptor does not say which compiler made it. Build the module with your own compiler.
+gfortran 16 reads the module file of gfortran 12, such as the archive's, without a word. Its arrays of a derived type then reach the `class(*)` forms with no span. An allgather of a pointer to `cells%inner` gave 1 2 3 1 for 1 2 1 2, with status 0.
+
+**Fix.** No descriptor says which compiler made it, but the caller's file names its compilers in `.comment`. The `class(*)` forms refuse such an array if that has GCC 15 or later. It is read once for each thread and file.
+`fortran.newer_compiler` plants that mark, and failed without the fix. The allgather was run by hand with gfortran 16.2, and is refused.
+
+**Cost.** A right program is refused too, if GCC 15 compiled its C and an older gfortran its Fortran, and it gives such an array. A file that has been stripped of `.comment`, or cannot be read, is not checked.
+
+**Weighed.** Trusting a file that also names the module's compiler: the C library's start files name the system's GCC, which is the likeliest to have built the module. Trusting a span that equals the element's size: an earlier call may have left just that on the stack.
+
+## What has no fix
+
+With gfortran 15 and later, an *array* of a type with an allocatable component is not refused: `known_bug.fortran.AllocatableInAnArray`, which exists only with those compilers.
+For a `type(*)` dummy, gfortran 16.2 makes the very same assembly whether the component is `real(8), allocatable` or `integer(8)`. These were weighed too:
+
+| Way | Why not |
+|---|---|
+| `class(*)` that is `optional`, `contiguous` or of explicit shape, and the descriptor's element size | None has the span, in the compiler's dump. A right program's pointer to a part would go wrong instead. |
+| A `volatile` form of assumed size, which no pointer array or section may match, beside the `type(*)` one | It needs overlapping generics, and a pointer that is itself a component would still match |
+| An elemental form, which is given each element's right address and type | It is never called for an empty array, so a collective call would hang, and it cannot have `stat` |
+| A search of the bytes for descriptors | It [refused right programs](fortran-old-descriptor.md) |

@@ -46,6 +46,8 @@ That takes in an array that was deallocated, and not bound again. Each `free` co
 | The program's procedure is given `cells%p`, and passes on a copy that is on the stack | `known_bug.fortran.PassedOnPart` | That procedure, given a whole local array of its caller's. The copy is made in its caller. |
 | A pointer component | `known_bug.fortran.PointerComponent` | An `integer(8)` with the same value. The types' descriptions differ only in a hash of the name. |
 
+Both pairs were compiled with gfortran 12.2 at `-O2`. For the component, the two files of assembly are identical. For the copy, both callers put the array at the same place in their frame. Their descriptors differ only in the lower bound, which the procedure's own dummy replaces.
+
 A second attempt was to refuse an address that lies in a temporary. But the copy of a passed-on `cells%p` lay among its caller's own local arrays if its size was a constant, and otherwise in a block from `malloc`,
 beside the program's allocatables. Its descriptor was that of a whole array. It is also a right argument for as long as that procedure runs. Nothing shows that one on the stack has gone.
 
