@@ -149,7 +149,6 @@ describe the old one, which commit d20d084 has.
 | [checkpoint-directory](checkpoint-directory.md) | How do files survive a power loss, local disks and a process that wakes? |
 | [files](files.md) | Whose is a checkpoint file, who may remove it, and how is it found on another machine? |
 | [files-that-no-save-sees](files-that-no-save-sees.md) | How is a file judged that a step opens and closes, or a child writes? And is CloverLeaf's report whole? |
-| [files-that-steps-update](files-that-steps-update.md) | Which fixes for undeclared files wait in a patch, and how far were they tested? |
 | [files-go-back](files-go-back.md) | How does a program's output go back with its checkpoint, and when is a file in doubt? |
 | [fields](fields.md) | How does a job resume on other ranks, and how is a whole field moved? |
 | [balancing](balancing.md) | Which blocks suit uneven cells and uneven machines? |
@@ -225,6 +224,7 @@ describe the old one, which commit d20d084 has.
 | Patch | Its entry | Applies to release 0.2 |
 |---|---|---|
 | [deputies](trials/deputies.patch) | [restart-at-size](restart-at-size.md) | No: four files of `tools/launcher/record` have changed |
+| [divert-exports](trials/divert-exports.patch) | [libraries that a step loads](bugs/snapshots-that-another-clears.md#the-testers-other-gaps) | Not tried |
 | [shots-on-own-ranks](trials/shots-on-own-ranks.patch) | [lock-step](lock-step.md) | No: three files of `examples/seismic` have changed |
 | [half-may-be-sick](trials/half-may-be-sick.patch) | [a sick holder](bugs/sick-holder-fails-every-save.md) | No: it is for later code |
 | [save-at-a-loops-end](trials/save-at-a-loops-end.patch) | [moves that cost work](bugs/moves-that-cost-work.md) | No: it is for later code |

@@ -21,7 +21,7 @@ It works under any launcher, user and kernel, and a step that opens nothing make
 Each wrapper only describes the file: a read goes into a table with no lock, and a write into a memory file in append mode, which children reach through `/proc`. A save reads that log. So it is safe after `fork` and in a signal handler.
 Children that are alive at a save are also looked at in `/proc`, since one may have been handed its descriptor.
 
-**Not seen:** a static program, a bare system call, a child with no `LD_PRELOAD` that has ended by the save, and a library that is loaded late, until the next `halyard_init`, loop or save.
+**Not seen:** a static program, a bare system call, and a child with no `LD_PRELOAD` that has ended by the save. [Libraries that are loaded late](bugs/snapshots-that-another-clears.md#the-testers-other-gaps) now are.
 
 ## Judging
 
@@ -50,7 +50,7 @@ Each would then give the old input's result again, so that refusal stays too.
 ## Reading a declared file
 
 While the file on disk is not what the program has written, its writer locks one byte far beyond the end, and each opening for reading asks about that byte. The writer's own process is then given a copy in memory.
-Another rank or a child cannot be, so the file is in doubt, unless it is closed and the same as before. Cutting the file at that moment was the other way, but a later loop's checkpoint may need the tail. `stat` still gives the length on disk.
+Another rank or a child cannot be, so the file is in doubt, unless it is closed and the same as before. Cutting the file at that moment was the other way, but a later loop's checkpoint may need the tail. `stat` gives the written length only in the writer's process.
 
 ## Inputs
 

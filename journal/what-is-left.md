@@ -19,11 +19,10 @@ No outside user has tried `--balance` since its policy changed, nor the archive,
 
 From reading only: `halyard checkpoint export` may call a compressed part on a disk missing or damaged, where only some hosts have disks.
 
-## Three patches that have not been through CI
+## Patches that have not been through CI
 
 | Patch | What it does | Before it is applied |
 |---|---|---|
-| [files-that-steps-update](files-that-steps-update.md) | Names most of the files that are still wrong, and stops blaming most of those that are right | Its `divert_exports` rewrites the C library's symbols in memory, and can be left out. |
 | [fewer-copies-in-a-save](large-saves.md) | A tenth to a fifth less processor time for a large save | Its larger pieces have not met a real network. |
 | [same-blocks-other-shares](same-blocks-other-shares.md) | Gives slow hosts fewer ranks, and changes no bit | It gained nothing on 64 machines, so it should not be the default. |
 

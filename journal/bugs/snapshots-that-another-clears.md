@@ -22,14 +22,44 @@
 
 **Cost.** A save asks about each folder in the names of up to 16 files. A restore of a program that keeps only its last snapshots takes two more rounds, of up to 128 bytes for each member. Neither was timed.
 
+## The tester's other gaps
+
+Each was wrong with status 0, and its test failed before. [Rows that steps add](rows-that-steps-add.md) have their own page.
+
+| Program | Rule | Test |
+|---|---|---|
+| A wrapper removes the files, but keeps the folder | A *series* is the files whose names differ only in their digits. It is named at the end if two that were noted had gone at a restart of the same job, and none has gone while steps ran. So steps may keep the last few, and a mover may go on moving. | `files.ClearedByAnother` |
+| A step loads a library, which appends | Each shared object's start-up code calls `__gmon_start__`, if any defines it, after relocation and before the constructors. `halyard_init` loads the children's library, which does, and the new object's imports are turned there. | `files.OtherCode`, `files.FromCxx` |
+| A worker was forked before `halyard_init` | The library maps one shared page as it is loaded, and later writes there where its log is | The same |
+| Halyard's path has a space, which `LD_PRELOAD` cannot hold | The folder is kept open, and named through `/proc` | The same |
+| `stat` of a declared file gave an earlier run's length | In the writer's process, `stat` and its kin are watched too | `files.OneLoop` |
+
+| For a library that a step loads | Why not |
+|---|---|
+| Wrap `dlopen` | It changes whose search path counts |
+| Wrap `dlsym` | It needs assembly for each processor, and misses constructors |
+| [Rewrite the C library's table of symbols](../trials/divert-exports.patch) | It was built, and passed. But it makes the C library's first pages writable in every process, beside threads that run in them, and gives the wrappers to `dlsym(RTLD_NEXT)` too. Nothing promises that a loader or a sanitizer puts up with that. |
+| Define `__gmon_start__` in `libhalyard.so` | Python loads that locally, and to make it global would do the same to its C++ library |
+
+Only new objects are searched, or a program that imports hundreds would search each hundreds of times. A program that is built with `-pg` has its own `__gmon_start__`, so its imports are turned at the next save, as before.
+For the space, `LD_LIBRARY_PATH` would have changed which other libraries a child gets.
+
+## A second job has no fix
+
+These two make the same calls, and leave the second job the same folder. `test_the_user_may_take_them_away_between_jobs` holds the right one.
+
+    halyard run -- ./solver; mv out/* /archive; halyard run -- ./solver
+    halyard run -- ./solver; rm out/*;          halyard run -- ./solver
+
 ## Still open
 
 Each is wrong with status 0, as at 48d5a931.
 
 | Program | What stands in the way |
 |---|---|
-| A wrapper removes the files but keeps the folder, or clears it for a second job, or the file system has no time of making | It looks like a user who has taken finished output away |
-| Each step opens an HDF5 file, an SQLite database, a zip or a tar file, adds a row or a member, and closes it | It makes the calls of a step that sets its own row. The file need not grow at the first repeated write. |
-| A step loads a library, which opens a file, appends and closes it before the next save | Imports are turned only at a loop or a save. A wrapper of `dlopen` or `dlsym` would change whose search path counts, unless it jumps on in assembly. That is the next thing to try. |
-| A worker was forked before `halyard_init`, and appends | It has no log to write to |
+| A wrapper keeps the folder, and removes just one file of a series, or a series that the steps thin out too | A process that ends may remove its own scratch file |
+| A worker was forked before Python imported the package. Or a program was started before `halyard_init`, or by a worker that is as old. | It has no watch |
+| Another process asks for a declared file's length, or its writer does by `fstat`, or by the `__xstat` of an older C library than the one that runs | Those are not watched |
 | The program has clang's static address sanitizer | That defines `fopen` in the executable, so there is no import |
+
+A right program is now named if somebody moves two or more snapshots away just once, between the last save and a restart.

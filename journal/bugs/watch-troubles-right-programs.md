@@ -11,9 +11,35 @@ signal handlers, full RELRO, sanitizers, gdb, a preloaded library of its own, or
 
 `files.OneLoop` also failed once, and the test was at fault. Both ranks read the declared file, where only its writer was meant to, so rank 1 could come before the close and was rightly named. Now only the writer reads.
 
+## Right files that ended a restarted job with 65
+
+Each is in `files.KeptOpen`, beside a wrong twin that must still be named, and failed before.
+
+| Program | Rule |
+|---|---|
+| `numpy.memmap` keeps it open | A bare descriptor's file that has a shared mapping holds nothing back. Its times need not show a store, so it always counts as changed. |
+| SQLite keeps it open | It holds back only an open transaction, which its lock shows. Between two the file is whole, and is judged [by its fill](rows-that-steps-add.md). With saves by hand it is named if it has grown, which our first version missed. |
+| A log is written anew from the restored state | A restore digests the saved bytes, up to 64 MiB in all. A file that has just those at the first step is right, however it got them. |
+| Each step writes an open file from its start, and cuts it | Once a cut has left it no longer than the one before, it is noted as a whole file. Our first version took opening it with "w" for writing it again, which the wrong twin showed. |
+
+A 32-bit child now gets no `libhalyard-watch.so`. Both libraries read the program's first bytes in `execve`, `execv`, `execvp` and `posix_spawn`. `files.OtherCode` has it.
+A stub of 32 bits, chosen by the loader's `$PLATFORM`, would cover every way to start one, but needs a folder for each processor in every kind of package.
+
+## A bare descriptor has no fix
+
+Up to a kill after the save, these two make the same calls. The first is right, and the second has lost step 1.
+
+| | Step 0 | Step 1 | The save |
+|---|---|---|---|
+| A program that writes at every other step | `pwrite` | | |
+| A library that writes two steps at a time, as HDF5, zlib and `std::ofstream` do | `pwrite` | It keeps the bytes | |
+
+To trust descriptors that the executable opens itself would make each static copy of such a library wrong with status 0. So it is named, a calm run warns of that, and `halyard_file_add` with no flush is the cure.
+
 ## Still open
 
-- By default, a 32-bit child still prints that error, and runs on.
-- A right file that SQLite or `numpy.memmap` keeps open ends a restarted job with 65, since it looks like any bare descriptor. A calm run warns of that.
-- So does a log that the program writes anew from its restored state, and then appends to. It is said to be shorter, though it is not. Cutting it with `truncate` is understood.
+- SQLite with a write-ahead log is named if it is kept open. So is one whose repeated steps change no byte, since its first change is then a new row.
+- So is [an HDF5 file in which steps replace a dataset or a text](rows-that-steps-add.md#what-the-bytes-do-not-tell).
+- So is an open progress file that is cut before it is written, or never, and a log that is written anew before the restore.
+- The loader still complains if `execl` or a static program starts a 32-bit child, or a script names one as its interpreter. With a space in Halyard's path, it does for a program that starts after its rank has ended, or cannot see that in `/proc`.
 - A snapshot that one step writes with "w" and then "a" draws a needless warning, for up to four files. The status stays 0.

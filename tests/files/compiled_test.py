@@ -1,4 +1,5 @@
 """Output files of programs in C, C++ and Fortran, through restarts."""
+import os
 import signal
 import unittest
 
@@ -31,6 +32,12 @@ class FromCxx(Compiled):
                 status, errors = self.run_program("files_report", way, 57)
                 self.assertEqual(status, IN_DOUBT, errors)
                 self.assertRegex(errors, f"the file 'report' {words}.*halyard_file_open")
+
+    def test_so_are_those_of_a_library_that_threads_load_in_each_step(self) -> None:
+        status, errors = self.run_program("files_plugin_host", os.environ["PLUGIN"])
+        self.assertEqual((status, "Sanitizer" in errors), (IN_DOUBT, False), errors)
+        for name in "loads", "calls":
+            self.assertRegex(errors, f"the file '{name}' (has the output of the repeated steps|may have output from before the restart) twice")
 
     def test_with_no_restart_it_draws_only_a_warning(self) -> None:
         status, errors = self.run_program("files_report", "plain ofstream")

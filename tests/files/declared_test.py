@@ -66,6 +66,17 @@ class OneLoop(FilesTest):
                          list(map(repr, ["of incarnation 0\n", numbers(7), "of incarnation 1\n", numbers(7)])))
         self.assertEqual((self.text(), self.text("settings")), (numbers(12), "of incarnation 0\n"))
 
+    def test_its_writer_finds_the_length_that_it_has_written(self) -> None:
+        self.program("""
+            file = declared()
+            def advance(step):
+                print(step, file=file, flush=True)
+                assert not WRITES or os.stat("report").st_size == os.lstat("report").st_size == len("".join(map("{}\\n".format, range(step + 1))))
+                reach(step)
+            loop(saving(), advance)""")
+        (self.folder / "report").write_text("an earlier job's\n" * 9)
+        self.assert_right(self.job("9"), numbers(12))
+
     def test_any_other_reader_of_an_earlier_runs_bytes_puts_it_in_doubt(self) -> None:
         for reader in "WRITES or open('settings').read()", "WRITES and os.system('cat settings >/dev/null')":
             with self.subTest(reader):

@@ -267,6 +267,18 @@ class ClearedByAnother(FilesTest):
                 script = f"if [ $HALYARD_RANK = 0 ]; then {clear}; mkdir out; fi; exec {PYTHON} main.py"
                 self.assert_in_doubt(self.start("-c", script, program="sh", options="--restarts 2", DEATHS="8 11"), self.LOST)
 
+    def test_a_wrapper_that_keeps_the_folder(self) -> None:
+        for clear, name in ("rm -f out/*/u", "{step}/u"), ("rm -rf out/*", "{step}/u"), ("rm -f out/0/u*", "0/u{step}"):
+            with self.subTest(clear):
+                self.snapshots(name=name)
+                script = f"if [ $HALYARD_RANK = 0 ]; then {clear}; fi; exec {PYTHON} main.py"
+                job = self.start("-c", script, program="sh", options="--restarts 2", DEATHS="8 11")
+                self.assert_in_doubt(job, "the file 'out/[0-9]/u[0-9]?' was written by a saved step")
+
+    def test_something_unseen_may_keep_taking_them_away(self) -> None:
+        self.snapshots(after="__import__('subprocess').run(f'env -u LD_PRELOAD rm -f out/{step - 3}/u', shell=True)")
+        self.lines(self.job("8 11"))
+
     def test_steps_may_remove_their_own(self) -> None:
         self.snapshots("open('settings', 'w').close()", after="shutil.rmtree(f'out/{step - 2}', ignore_errors=True)")
         self.lines(self.job("8 11"))

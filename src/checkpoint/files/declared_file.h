@@ -106,6 +106,7 @@ class DeclaredFile {
   void compare_for_readers();
   // Leads this process's `reader` to a copy of what has been written, if need be. False if that is too large.
   bool serve(int reader);
+  bool is_marked_for_readers() const { return is_marked_; }
   // Whether one still has a copy, which lacks what has been written since.
   bool has_reader_behind();
 

@@ -68,6 +68,14 @@ void DeclaredFiles::serve_reader(const std::string& name, int reader) {
   if (open == open_.end() || !open->second.file->serve(reader)) doubts_.add(name, FileDoubt::kReadTooSoon);
 }
 
+std::optional<uint64_t> DeclaredFiles::written_length(uint64_t device, uint64_t inode) const {
+  for (const auto& [name, open] : open_)
+    if (open.file && open.file->is_marked_for_readers() && open.file->on_disk()->inode() == inode &&
+        open.file->on_disk()->first_facts().st_dev == device)
+      return open.file->position();
+  return std::nullopt;
+}
+
 Match DeclaredFiles::compare(const std::string& name, Open& open, const FileNote& note, FunctionRef<void()> check) {
   note_failed_flush(open.file->flush());
   // It was not declared then.

@@ -25,6 +25,8 @@ class DeclaredFiles {
   void close(int descriptor, bool has_failed);
   // This process has opened a file that is marked as stale, by itself or by another.
   void serve_reader(const std::string& name, int reader);
+  // Of one whose length on disk may be an earlier run's.
+  std::optional<uint64_t> written_length(uint64_t device, uint64_t inode) const;
 
   // The two halves of a restore. The first changes no file, and throws HALYARD_MISMATCH.
   using Matches = std::map<std::string, DeclaredFile::Match>;

@@ -61,6 +61,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kCleared:
       return "was written by a saved step, and the restart has emptied or removed it, as it may have others; clear old "
              "output only at step 0";
+    case kAddedAgain:
+      return "may have rows or members of the repeated steps twice, since those have added to it again; have each step "
+             "set a row of its own, and declare the file with halyard_file_add";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }

@@ -42,6 +42,17 @@ struct FileNote {
   // A file that is written whole needs no `begin`, and keeps there the time of youngest_folder_of.
   int64_t folders_made_at() const { return static_cast<int64_t>(begin.digest); }
   void set_folders_made_at(int64_t time) { begin.digest = time; }
+  // Likewise whether others of its series have gone while steps ran, and whether a lost one is only missing.
+  bool is_thinned() const { return is_at_end != 0; }
+  bool is_only_missing() const { return appends != 0; }
+  // And whether the program keeps it open, and writes it over.
+  bool is_written_over() const { return begin.length != 0; }
+  void set_written_over() { begin.length = 1; }
+  // An undeclared container needs no digest, and keeps there those of its Fill.
+  std::optional<uint32_t> blank_bytes() const {
+    return has_digest() || end.digest == 0 ? std::nullopt : std::optional(static_cast<uint32_t>(end.digest - 1));
+  }
+  void set_blank_bytes(uint32_t bytes) { end.digest = uint64_t{bytes} + 1; }
   bool has_digest() const { return kind <= Kind::kClosed; }
   bool is_of_steps() const { return kind >= Kind::kOfSteps; }
   // Whether `found` is some other file, since the noted one is on another machine's disk.
@@ -65,6 +76,7 @@ enum class FileDoubt : uint32_t {
   kFilledAnew,
   kReadTooSoon,
   kCleared,
+  kAddedAgain,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);

@@ -274,6 +274,14 @@ std::vector<Output> flush_output() {
   return outputs;
 }
 
+int descriptor_for_reading(const struct stat& facts) {
+  for (const int descriptor : open_descriptors())
+    if (file_behind(descriptor) == std::pair(facts.st_dev, facts.st_ino))
+      if (const int flags = fcntl(descriptor, F_GETFL); (flags & O_ACCMODE) != O_WRONLY && (flags & O_PATH) == 0)
+        return descriptor;
+  return -1;
+}
+
 bool has_open_output_file() {
   return std::ranges::any_of(list_outputs(), [](const Output& each) {
     return each.is_file() && each.facts.st_nlink > 0 && !is_inherited(each.facts);

@@ -132,25 +132,26 @@ void divert_in(const dl_phdr_info& object, std::span<const Diversion> diversions
 }  // namespace
 
 // The loader lists an object before it has relocated it. dladdr waits until that is over, and a later load shows in
-// the count, which leaves the work to the next call.
+// the count, which leaves the work to the next call. New objects are the last of the list.
 void divert_imports(std::span<const Diversion> diversions) {
   struct Search {
     std::span<const Diversion> diversions;
-    uint64_t loads = 0;
+    uint64_t loads = 0, left = 0;
   } search{diversions};
-  const auto count = [](dl_phdr_info* object, size_t, void* argument) {
-    return static_cast<Search*>(argument)->loads = object->dlpi_adds, 1;
+  const auto count = [](dl_phdr_info* object, size_t, void* argument) -> int {
+    Search& search = *static_cast<Search*>(argument);
+    return search.loads = object->dlpi_adds, ++search.left, search.loads == loads_diverted;
   };
-  dl_iterate_phdr(count, &search);
-  if (search.loads == loads_diverted) return;
+  if (dl_iterate_phdr(count, &search) != 0) return;
   Dl_info ignored{};
   dladdr(&loads_diverted, &ignored);
   const auto divert = [](dl_phdr_info* object, size_t, void* argument) {
-    const Search& search = *static_cast<Search*>(argument);
+    Search& search = *static_cast<Search*>(argument);
     if (object->dlpi_adds != search.loads) return 1;
-    return divert_in(*object, search.diversions), 0;
+    if (search.left-- <= search.loads - loads_diverted) divert_in(*object, search.diversions);
+    return 0;
   };
-  if (dl_iterate_phdr(divert, &search) == 0) loads_diverted = search.loads;
+  if (dl_iterate_phdr(divert, &search) == 0 && search.left == 0) loads_diverted = search.loads;
 }
 
 // The loader's lock is held throughout a search, which is made again only when it has loaded more.

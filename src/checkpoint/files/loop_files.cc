@@ -111,7 +111,7 @@ void LoopFiles::on_call(uint64_t step, bool is_step, bool saves) {
     files_.after_first_step(session_.agent());
     phase_ = Phase::kGoneOn;
   } else if (phase_ == Phase::kBeforeAnyCall) {
-    files_.before_steps(session_.identity(), restore_, is_step && is_step_call_, saves);
+    files_.before_steps(session_.identity(), restore_, is_step, is_step && is_step_call_, saves);
     phase_ = Phase::kAtFirstStep;
   }
   is_step_call_ = is_step;

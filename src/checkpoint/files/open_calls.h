@@ -14,6 +14,8 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
+#include <initializer_list>
+#include <optional>
 
 // Each row has the result, the name, the parameters, and an expression that makes the `real` call and tells `seen`.
 #define HALYARD_OPEN_CALLS_OF(X, WIDTH)                                                                                \
@@ -49,7 +51,9 @@ struct Opening {
   uint64_t device = 0, inode = 0, length = 0;
   int64_t written_at = 0, changed_at = 0;  // its mtime and ctime, in nanoseconds
   uint32_t end_bytes = 0;                  // of one that is writable, if its descriptor can read
-  char end[28]{};
+  char end[27]{};
+  bool is_container = false;              // of one that is writable or cut
+  std::optional<uint32_t> blank_bytes{};  // see Fill
 
   bool has_no_old_bytes() const {
     return how == How::kEmptied || how == How::kRemoved || (how != How::kRead && length == 0);
@@ -101,6 +105,23 @@ inline bool is_reader_of_stale_file(int descriptor, Opening::How how) {
          lock.l_start == kByteOfStaleFile;
 }
 
+inline bool has_mark(int descriptor, long offset, const char* mark) {
+  char found[16];
+  const long bytes = static_cast<long>(std::strlen(mark));
+  return syscall(SYS_pread64, descriptor, found, bytes, offset) == bytes && std::memcmp(found, mark, bytes) == 0;
+}
+
+constexpr const char* kMarkOfSqlite = "SQLite format 3";
+
+// A container is a file in which a library finds the place for what is added: HDF5, netCDF, SQLite, zip or tar.
+[[gnu::noinline]] inline bool is_container(int descriptor) {
+  char start[8]{};
+  if (syscall(SYS_pread64, descriptor, start, sizeof start, 0L) != sizeof start) return false;
+  for (const char* mark : {"\211HDF", "CDF\1", "CDF\2", "CDF\5", "SQLi", "PK\3\4"})
+    if (std::memcmp(start, mark, 4) == 0) return true;
+  return has_mark(descriptor, 257, "ustar");
+}
+
 // Returns the end.
 inline char* put_text_and_number(char* at, const char* text, unsigned number) {
   at = stpcpy(at, text);
@@ -136,6 +157,7 @@ struct OpeningAndPath {
         how == Opening::How::kWritable && count > 0 &&
         syscall(SYS_pread64, descriptor, opening.end, count, opening.length - count) == static_cast<long>(count))
       opening.end_bytes = count;
+    opening.is_container = (opening.end_bytes > 0 || how == Opening::How::kCut) && is_container(descriptor);
     return bytes > 0 && !(bytes > 6 && (std::memcmp(path, "/proc/", 6) == 0 || std::memcmp(path, "/sys/", 5) == 0));
   }
 };

@@ -5,12 +5,15 @@
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/sysmacros.h>
 
 #include <atomic>
 #include <filesystem>
 
 #include "base/digest.h"
 #include "base/handles.h"
+#include "checkpoint/files/exec_calls.h"
+#include "checkpoint/files/fill.h"
 #include "checkpoint/files/loaded_code.h"
 #include "checkpoint/files/watched_units.h"
 #include "checkpoint/session/thresholds.h"
@@ -23,6 +26,7 @@ struct OpeningSlot {
   std::atomic<uint64_t> key;
   std::atomic<bool> is_filled;  // releases `first`
   std::atomic<bool> was_emptied, was_cut;
+  std::atomic<uint32_t> measured_in;  // a count of goings_back
   Opening first;
 };
 constinit std::array<OpeningSlot, kMostFirstOpenings> first_openings{};
@@ -33,6 +37,15 @@ struct ForChildren {
   std::string library, log_variable;
 };
 constinit std::atomic<const ForChildren*> for_children = nullptr;  // releases what it points to, which is never freed
+// In shared memory, so that it reaches a worker which was forked before there was a log.
+struct ForForks {
+  pid_t parent;
+  std::atomic<bool> has_log = false;  // releases `log`
+  OpenLog log{};
+};
+constinit ForForks* for_forks = nullptr;
+constinit std::atomic<uint32_t> goings_back = 0;
+constinit std::atomic<LengthHandler*> length_handler = nullptr;
 constinit std::atomic<bool> is_watching = false, is_past_set_up = false, preloads = true;
 constinit std::atomic<StaleReadHandler*> stale_read_handler = nullptr;
 
@@ -57,14 +70,18 @@ void seen(int descriptor, Opening::How how) {
       if (!handle({entry.path, opening.path_bytes}, descriptor) && logging) logging->log.add(entry);
       return;
     }
-    if (logging && how != kRead && (is_past_set_up || std::cmp_not_equal(getpid(), logging->log.rank_process)))
-      logging->log.add(entry);
     // Fortran opens its input for writing too.
     const bool may_be_read = how == kRead || (how == kWritable && opening.length > 0);
     OpeningSlot* const slot =
         may_be_read || !is_past_set_up ? slot_of(key_of_path({entry.path, opening.path_bytes}), &opening) : nullptr;
     if (slot && opening.has_no_old_bytes()) slot->was_emptied = true;
     if (slot && how == kCut) slot->was_cut = true;
+    if (how == kRead) return;
+    if (const uint32_t going = goings_back;
+        slot && how == kWritable && opening.is_container && slot->measured_in.exchange(going) != going)
+      opening.blank_bytes = Fill::of(descriptor, opening.length).blank_bytes;
+    if (logging && (is_past_set_up || std::cmp_not_equal(getpid(), logging->log.rank_process))) logging->log.add(entry);
+    if (!logging && for_forks && for_forks->has_log) for_forks->log.add(entry);
   });
 }
 
@@ -106,18 +123,39 @@ int with_childs_environment(char* const* given, FunctionRef<int(char* const*)> u
 // NOLINTEND(bugprone-macro-parentheses)
 HALYARD_OPEN_CALLS(DEFINE_CALL)
 
-// Python starts its children with these, and with an environment of its own making.
-decltype(&execve) real_execve = nullptr;
-int watched_execve(const char* path, char* const* arguments, char* const* given) {
-  return with_childs_environment(given, [&](char* const* all) { return real_execve(path, arguments, all); });
+// Python starts its children with an environment of its own making.
+int for_child(bool has_32_bits, char* const* given, FunctionRef<int(char* const*)> use) {
+  return has_32_bits ? without_preloaded_library(given, use) : with_childs_environment(given, use);
+}
+HALYARD_EXEC_CALLS(DEFINE_CALL)
+
+int with_written_length(int result, struct stat* facts) {
+  if (LengthHandler* const handle = length_handler; handle && result == 0 && S_ISREG(facts->st_mode))
+    facts->st_size = static_cast<off_t>(handle(facts->st_dev, facts->st_ino).value_or(facts->st_size));
+  return result;
 }
 
-decltype(&posix_spawn) real_posix_spawn = nullptr;
-int watched_posix_spawn(pid_t* child, const char* path, const posix_spawn_file_actions_t* actions,
-                        const posix_spawnattr_t* attributes, char* const* arguments, char* const* given) {
-  return with_childs_environment(
-      given, [&](char* const* all) { return real_posix_spawn(child, path, actions, attributes, arguments, all); });
+int with_written_length(int result, struct statx* facts) {
+  if (LengthHandler* const handle = length_handler; handle && result == 0 && S_ISREG(facts->stx_mode))
+    facts->stx_size =
+        handle(makedev(facts->stx_dev_major, facts->stx_dev_minor), facts->stx_ino).value_or(facts->stx_size);
+  return result;
 }
+
+// Code that was built for a glibc before 2.33 calls those with a version.
+#define STAT_CALL(X, name, parameters, arguments) X(int, name, parameters, with_written_length(real arguments, facts))
+#define STAT_CALLS_OF(X, WIDTH)                                                                                     \
+  STAT_CALL(X, stat##WIDTH, (const char* path, struct stat* facts), (path, facts))                                  \
+  STAT_CALL(X, lstat##WIDTH, (const char* path, struct stat* facts), (path, facts))                                 \
+  STAT_CALL(X, fstatat##WIDTH, (int at, const char* path, struct stat* facts, int flags), (at, path, facts, flags)) \
+  STAT_CALL(X, __xstat##WIDTH, (int version, const char* path, struct stat* facts), (version, path, facts))         \
+  STAT_CALL(X, __lxstat##WIDTH, (int version, const char* path, struct stat* facts), (version, path, facts))
+#define STAT_CALLS(X)                                                                            \
+  STAT_CALLS_OF(X, )                                                                             \
+  STAT_CALLS_OF(X, 64)                                                                           \
+  STAT_CALL(X, statx, (int at, const char* path, int flags, unsigned mask, struct statx* facts), \
+            (at, path, flags, mask, facts))
+STAT_CALLS(DEFINE_CALL)
 
 constinit std::atomic<FreeWatcher*> free_watcher = nullptr;
 void (*real_free)(void*) = nullptr;
@@ -134,18 +172,29 @@ auto diversions() {
   return std::array{of_fortran("free", watched_free, &real_free),
                     of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
                     of_fortran("_gfortran_st_close", close_watched_unit, &real_close_unit),
-                    HALYARD_OPEN_CALLS(LIST_CALL) LIST_CALL(int, execve, ) LIST_CALL(int, posix_spawn, )};
+                    HALYARD_OPEN_CALLS(LIST_CALL) HALYARD_EXEC_CALLS(LIST_CALL) STAT_CALLS(LIST_CALL)};
 }
 #undef DEFINE_CALL
 #undef LIST_CALL
+#undef STAT_CALL
+#undef STAT_CALLS_OF
+#undef STAT_CALLS
 
-// It lies beside this library. The loader's list cannot have a path with a space or a colon.
-std::string library_for_children() {
+// The children's library lies there too.
+std::string folder_of_library() {
   Dl_info own{};
-  if (!preloads || dladdr(&is_watching, &own) == 0) return "";
   std::error_code error;
-  std::string path = std::filesystem::canonical(own.dli_fname, error).parent_path() / "libhalyard-watch.so";
-  if (access(path.c_str(), R_OK) == 0 && path.find_first_of(" :") == path.npos) return path;
+  return dladdr(&is_watching, &own) == 0 ? "" : std::filesystem::canonical(own.dli_fname, error).parent_path();
+}
+
+// The loader's list cannot have a space or a colon, so such a folder is kept open, and named by its descriptor.
+std::string library_for_children() {
+  if (!preloads) return "";
+  std::string folder = folder_of_library();
+  if (folder.find_first_of(" :") != folder.npos)
+    folder = fmt::format("/proc/{}/fd/{}", getpid(), open(folder.c_str(), O_PATH | O_CLOEXEC));
+  std::string path = fmt::format("{}/{}", folder, kPreloadedLibrary);
+  if (access(path.c_str(), R_OK) == 0) return path;
   std::fprintf(stderr, "halyard: warning: cannot preload '%s', so what short-lived children write is not checked\n",
                path.c_str());
   return "";
@@ -168,6 +217,9 @@ void watch_opens() {
   for (const Diversion& each : diversions()) *each.real = dlsym(RTLD_DEFAULT, each.name);
   dlerror();  // the program must not find ours
   divert_imports(diversions());
+  if (void* const page = mmap(nullptr, sizeof(ForForks), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+      page != MAP_FAILED)
+    for_forks = new (page) ForForks{getpid()};
   is_watching = true;
 }
 
@@ -175,6 +227,16 @@ void set_free_watcher(FreeWatcher* watcher) { free_watcher = watcher; }
 
 void watch_opens_of_new_code() {
   if (is_watching) divert_imports(diversions());
+}
+
+// The children's library comes last in the loader's search here, so its other functions are never chosen.
+void watch_opens_of_later_code() {
+  if (!is_watching || !preloads) return;
+  const std::string path = fmt::format("{}/{}", folder_of_library(), kPreloadedLibrary);
+  if (void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_GLOBAL))
+    if (void* const set = dlsym(library, "halyard_watch_on_load"))
+      reinterpret_cast<void (*)(void (*)())>(set)(watch_opens_of_new_code);
+  dlerror();  // the program must not find ours
 }
 
 uint64_t key_of_path(std::string_view path) { return digest(std::as_bytes(std::span(path))) | 1; }
@@ -186,6 +248,10 @@ std::optional<FirstOpening> first_opening_by_key(uint64_t key) {
 }
 
 void on_stale_read(StaleReadHandler* handler) { stale_read_handler = handler; }
+
+void on_length(LengthHandler* handler) { length_handler = handler; }
+
+void measure_next_openings() { ++goings_back; }
 
 void leave_children_alone() { preloads = false; }
 
@@ -200,6 +266,7 @@ void begin_open_log() {
                                  library_for_children(),
                                  fmt::format("{}={} {} {}", OpenLog::kVariable, getpid(), log.get(), facts.st_ino)};
   log.release();
+  if (for_forks && for_forks->parent == getpid()) for_forks->log = for_children.load()->log, for_forks->has_log = true;
   if (!for_children.load()->library.empty())
     with_childs_environment(environ, [](char* const* all) { return replace_environment(all); });
 }

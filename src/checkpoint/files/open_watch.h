@@ -14,6 +14,8 @@ namespace halyard::checkpoint {
 void watch_opens();
 // For the code that has been loaded since. It costs little if there is none.
 void watch_opens_of_new_code();
+// From now on, each library that is loaded has that done before its constructors run.
+void watch_opens_of_later_code();
 
 // It hears of each block that GNU Fortran's code is about to free. It may be null.
 using FreeWatcher = void(void* block);
@@ -33,6 +35,13 @@ inline std::optional<FirstOpening> first_opening_of(const std::string& path) {
 // It returns false to have the read logged instead. See kByteOfStaleFile.
 using StaleReadHandler = bool(const std::string& path, int descriptor);
 void on_stale_read(StaleReadHandler* handler);
+
+// It gives the length that `stat` is to report, if that is not the one on disk.
+using LengthHandler = std::optional<uint64_t>(uint64_t device, uint64_t inode);
+void on_length(LengthHandler* handler);
+
+// Each container's next opening for writing in this process gets its `blank_bytes`.
+void measure_next_openings();
 
 // One thread at a time calls the rest. From the first on, new children log their openings for writing. From the second
 // on, this process does so too.

@@ -67,6 +67,7 @@ void OutputFiles::locked(FunctionRef<void()> work) {
     note_failed_flush(error.code().value());
   }
   is_any_staged_ = declared_.is_any_staged();
+  is_any_unjudged_ = containers_.is_any_unjudged() || awaits_openings_;
 }
 
 void OutputFiles::open(Agent& agent, const std::string& path, int descriptor, FileHooks hooks) try {
@@ -81,6 +82,7 @@ void OutputFiles::open(Agent& agent, const std::string& path, int descriptor, Fi
   }
   require_loops_in_one_thread(true);
   begin_open_log();
+  on_length([](uint64_t device, uint64_t inode) { return of_process().written_length(device, inode); });
   const std::string name = name_of_file(path);
   const uint64_t key = mix(agent.bootstrap().launch().job, world_incarnation.load());
   refusing_for_good(agent, [&] {
@@ -114,6 +116,7 @@ void OutputFiles::add(Agent& agent, const std::string& path, std::function<int()
   if (const auto note = restored_.find(name); note != restored_.end())
     refusing_for_good(agent, [&] { require_length(name, note->second); });
   added_[name] = std::move(flush);
+  containers_.begin(name, {});
   if (can_go_back(path)) note_own_disk(agent, name);
 }
 
@@ -205,6 +208,7 @@ StepFiles::Loss OutputFiles::loss_of(const std::string& name, const FileNote& no
   if (loss.is_by_set_up || !loss.is_gone || !found.is_of_this_job || note.is_elsewhere({})) return loss;
   if (Folder folder = youngest_folder_of(name); note.folders_made_at() != 0 && folder.made_at > note.folders_made_at())
     loss.new_folder = std::move(folder);
+  loss.is_unexplained = !loss.new_folder;
   return loss;
 }
 
@@ -220,14 +224,21 @@ void OutputFiles::take_log() {
     struct stat facts {};
     facts.st_dev = opening.device, facts.st_ino = opening.inode;
     if (opening.has_no_old_bytes() && emptied_.size() < kMostFirstOpenings) emptied_.insert(name);
-    if (restores_ != 0 && is_undeclared(name) && !is_no_output(path) && !is_inherited(facts))
-      step_files_.on_opening(name, opening, !loops_.empty(), {watch_.restored_at(), restored_save_at_}, doubts_.all());
+    if (restores_ == 0 || !is_undeclared(name) || is_no_output(path) || is_inherited(facts)) return;
+    step_files_.on_opening(name, opening, !loops_.empty(), {watch_.restored_at(), restored_save_at_}, doubts_.all());
+    const std::optional<FirstOpening> first = opening.blank_bytes ? first_opening_of(path) : std::nullopt;
+    const bool is_first_set_up = first && incarnation_ == first_incarnation_;
+    const int64_t written_at = is_first_set_up ? first->written_at : opening.written_at;
+    containers_.on_opening(name, opening,
+                           !loops_.empty() && !(is_first_set_up && first->was_emptied) &&
+                               written_at > restored_save_at_ && written_at < watch_.restored_at());
   });
 }
 
 void OutputFiles::begin_watch(const Agent& agent) {
-  const std::lock_guard lock(mutex_);
   if (std::ranges::count(agent.settings().ignored_files, "*") != 0) leave_children_alone();
+  watch_opens_of_later_code();
+  const std::lock_guard lock(mutex_);
   if (!agent.settings().early_set_up) set_up_began_at_ = file_time();
   if (agent.bootstrap().launch().restarts) error_of([] { begin_open_log(); });  // the first loop tries again
   watch_opens_of_new_code();
@@ -240,6 +251,14 @@ bool OutputFiles::serve_reader(const std::string& path, int descriptor) {
   if (joiner_ != getpid()) return false;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   return lock && !error_of([&] { declared_.serve_reader(name_of_resolved_file(path), descriptor); });
+}
+
+std::optional<uint64_t> OutputFiles::written_length(uint64_t device, uint64_t inode) {
+  if (joiner_ != getpid()) return std::nullopt;
+  std::optional<uint64_t> length;
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock)
+    error_of([&] { length = declared_.written_length(device, inode); });
+  return length;
 }
 
 void OutputFiles::read_log() {
@@ -262,8 +281,11 @@ bool OutputFiles::is_emptied_by_set_up(const std::string& name) const {
 void OutputFiles::enter_loop(uint64_t loop, bool restores) {
   end_set_up(), take_log();
   if (restores_ == 0) first_incarnation_ = incarnation_ = world_incarnation;
-  if (std::exchange(incarnation_, world_incarnation) != incarnation_) step_files_ = {}, restored_save_at_ = 0;
+  if (std::exchange(incarnation_, world_incarnation) != incarnation_)
+    step_files_ = {}, containers_ = {}, restored_save_at_ = 0;
+  const int64_t restored_before = watch_.restored_at();
   watch_.enter_loop(restores);
+  if (watch_.restored_at() != restored_before) measure_next_openings(), awaits_openings_ = true;
   loops_[loop] = {std::this_thread::get_id()};
   require_loops_in_one_thread(false);
   has_failed_ = is_finalized_ = false;
@@ -281,7 +303,7 @@ uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
   declared_.restore(loop, found.notes ? &*found.notes : nullptr, found.own, found.matches);
   is_any_staged_ = declared_.is_any_staged();
   has_gone_on_ = false;
-  restored_.clear();
+  restored_.clear(), saved_bytes_ = {};
   restored_save_at_ = found.notes ? found.notes->saved_at : 0;
   for (const auto& [name, note] : found.own) {
     if (note.has_digest() || declared_.is_open(name) || doubts_.is_ignored(name)) continue;
@@ -290,6 +312,7 @@ uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
       step_files_.begin_whole(name, note, loss_of(name, note, found));
       continue;
     }
+    if (!added_.contains(name)) containers_.begin(name, note);
     if (note.kind == FileNote::Kind::kOfSteps) {
       step_files_.begin(name, note), watch_.end(name);
     } else {
@@ -299,6 +322,7 @@ uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
     if (is_written_anew(name, note))
       doubts_.add(name, std::cmp_less(facts_of_file(name).st_size, note.end.length) ? FileDoubt::kShorter
                                                                                     : FileDoubt::kFilledAnew);
+    if (note.kind != FileNote::Kind::kUnflushed && !doubts_.all().contains(name)) saved_bytes_.remember(name, note);
   }
   for (const auto& [name, note] : found.own)
     if (note.kind == FileNote::Kind::kUnflushed) doubts_.add(name, FileDoubt::kUnflushed);
@@ -314,10 +338,26 @@ uint64_t OutputFiles::start_loop(Agent& agent, uint64_t loop) {
   return ++restores_;
 }
 
-void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_noted_call, bool saves) {
+// The program has written them anew from its restored state.
+void OutputFiles::accept_rewritten_files() {
+  for (const auto& [name, note] : std::exchange(saved_bytes_, {}).rewritten_among(emptied_)) {
+    emptied_.erase(name), doubts_.all().erase(name);
+    if (note.kind == FileNote::Kind::kOfSteps)
+      step_files_.begin(name, note);
+    else
+      watch_.begin(name, note, doubts_.all()), step_files_.leave_out(name);
+  }
+}
+
+void OutputFiles::look_at_containers() {
+  locked([&] { take_log(), containers_.look(doubts_.all()); });
+}
+
+void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_step, bool is_noted_call, bool saves) {
   locked([&] {
     if (is_noted_call && restore == restores_) declared_.reach_noted_call();
     const std::vector<SeenFile> files = look(FileWatch::Moment::kBeforeSteps);
+    accept_rewritten_files(), containers_.before_steps(is_step, doubts_.all());
     if (!loops_.contains(loop)) return;
     Loop& own = loops_.at(loop);
     if (saves)
@@ -337,6 +377,7 @@ void OutputFiles::after_first_step(Agent& agent) {
     has_stepped_ = true;
     if (!std::exchange(has_gone_on_, true)) look(FileWatch::Moment::kAfterAStep);
     take_log(), emptied_.clear();
+    containers_.after_steps(doubts_.all());
     restored_.clear();
     declared_.note_steps();
     announce(&agent);
@@ -376,11 +417,12 @@ std::vector<SeenFile> OutputFiles::flush_undeclared(Loop* loop) {
   }
   for (const std::string& name : closed)
     if (std::optional<SeenFile> file = see_closed_file(name)) files.push_back(std::move(*file));
-  if (loop && !loop->files) loop->files = digests_of_facts(files);
+  const bool is_first_call = loop && !loop->files;
+  if (is_first_call) loop->files = digests_of_facts(files);
   for (SeenFile& file : loop ? std::span(files) : std::span<SeenFile>()) {
     const auto first = loop->files->find(file.name);
-    file.note.is_changed =
-        first == loop->files->end() || first->second != digest_of_facts(file) || loop->changed.contains(file.name);
+    file.note.is_changed = first == loop->files->end() || first->second != digest_of_facts(file) ||
+                           loop->changed.contains(file.name) || (file.is_mapped && !is_first_call);
   }
   take_log(), step_files_.look(doubts_.all());
   return files;
@@ -389,11 +431,16 @@ std::vector<SeenFile> OutputFiles::flush_undeclared(Loop* loop) {
 void OutputFiles::add_step_files(const Loop& loop, std::vector<SeenFile>& files) {
   std::vector<SeenFile> closed = step_files_.see(loop.openings);
   if (closed.empty()) return;
-  std::set<std::string> open;
-  for (const SeenFile& file : files) open.insert(file.name);
+  std::map<std::string, size_t> open;
+  for (size_t index = 0; index < files.size(); ++index) open[files[index].name] = index;
   for (SeenFile& file : closed) {
     file.note.is_changed |= loop.changed.contains(file.name);
-    if (!open.contains(file.name) && is_undeclared(file.name)) files.push_back(std::move(file));
+    if (!is_undeclared(file.name)) continue;
+    if (const auto found = open.find(file.name); found == open.end())
+      files.push_back(std::move(file));
+    else if (SeenFile& held = files[found->second];
+             file.note.kind > FileNote::Kind::kOfSteps && step_files_.is_written_over(held, loop.openings))
+      held.note = file.note, held.note.set_written_over();
   }
 }
 
@@ -434,6 +481,8 @@ FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call)
     if (has_gone_on_) watch_.look_for_unnoted(save.others, doubts_.all());
     if (has_gone_on_) watch_.look(save.others, FileWatch::Moment::kLast, doubts_.all());
     add_step_files(own, save.others), emptied_.clear();
+    for (SeenFile& file : save.others) containers_.note(file);
+    awaits_openings_ &= !has_gone_on_;
     for (const SeenFile& file : save.others)
       if (!file.is_only_synced) save.notes.files[file.name] = file.note;
     watch_.put_notes_back(save.notes.files);
@@ -451,7 +500,7 @@ void OutputFiles::finish_loop(Agent& agent) {
   locked([&] {
     has_gone_on_ = has_stepped_ = true;
     restored_.clear();
-    look(FileWatch::Moment::kLast), emptied_.clear();
+    look(FileWatch::Moment::kLast), containers_.look(doubts_.all()), emptied_.clear();
     declared_.finish_loop();
     announce(&agent);
   });
@@ -463,6 +512,7 @@ void OutputFiles::finalize(Agent& agent) {
   doubts_.repeat();
   if (has_gone_on_ && !watch_.is_empty()) watch_.look(flush_undeclared(), FileWatch::Moment::kLast, doubts_.all());
   take_log();
+  containers_.after_steps(doubts_.all());
   if (has_gone_on_) step_files_.finish(doubts_.all());
   has_gone_on_ = is_finalized_ = true;
   const std::optional<Error> error = error_of([&] { declared_.finalize(); });

@@ -6,7 +6,9 @@
 #include <mutex>
 #include <thread>
 
+#include "checkpoint/files/containers.h"
 #include "checkpoint/files/declared_files.h"
+#include "checkpoint/files/saved_bytes.h"
 #include "checkpoint/files/step_files.h"
 
 namespace halyard::checkpoint {
@@ -49,10 +51,11 @@ class OutputFiles {
   uint64_t restore(uint64_t loop, const Found& found);
   uint64_t start_loop(Agent& agent, uint64_t loop);
   // At a loop's first call, if that is for the step which it has restored.
-  void before_steps(uint64_t loop, uint64_t restore, bool is_noted_call, bool saves);
+  void before_steps(uint64_t loop, uint64_t restore, bool is_step, bool is_noted_call, bool saves);
   void after_first_step(Agent& agent);
   void at_each_call(bool is_new_step) {
     if (is_any_staged_.load(std::memory_order_relaxed)) commit_ripe_stages(is_new_step);  // the mutex orders the rest
+    if (is_new_step && is_any_unjudged_.load(std::memory_order_relaxed)) look_at_containers();
   }
   // Now and then, so that the log of opened files stays short.
   void read_log();
@@ -85,7 +88,10 @@ class OutputFiles {
   void note_own_disk(Agent& agent, const std::string& name);
   void require_length(const std::string& name, const FileNote& note) const;
   void commit_ripe_stages(bool is_new_step);
+  void look_at_containers();
+  void accept_rewritten_files();
   bool serve_reader(const std::string& path, int descriptor);
+  std::optional<uint64_t> written_length(uint64_t device, uint64_t inode);
   void take_log();
   bool is_undeclared(const std::string& name) const;
   bool is_emptied_by_set_up(const std::string& name) const;
@@ -106,18 +112,21 @@ class OutputFiles {
   DeclaredFiles declared_{doubts_};
   FileWatch watch_;
   StepFiles step_files_;
+  Containers containers_;
+  SavedBytes saved_bytes_;
   std::set<std::string> emptied_;  // since the latest call that is known to have been among steps
   int64_t restored_save_at_ = 0;
   int64_t set_up_began_at_ = INT64_MAX;               // if the former ranks had ended by then
   uint32_t first_incarnation_ = 0, incarnation_ = 0;  // of any loop, and of the latest
   bool has_stepped_ = false;
+  bool awaits_openings_ = false;  // from going back until the steps have been saved again
   std::map<std::string, std::function<int()>> added_;
   std::map<int, std::string> streams_;        // opened, but no regular files, and so only added
   std::map<std::string, FileNote> restored_;  // until the steps have gone on
   std::map<uint64_t, Loop> loops_;
   std::set<std::string> warned_of_;
   uint64_t restores_ = 0;
-  std::atomic<bool> is_any_staged_ = false;
+  std::atomic<bool> is_any_staged_ = false, is_any_unjudged_ = false;
   std::atomic<bool> has_failed_ = false;
   bool has_gone_on_ = true;  // since the latest restore
   bool has_told_of_own_disk_ = false;

@@ -10,6 +10,15 @@ namespace halyard::checkpoint {
 
 using How = Opening::How;
 
+namespace {
+
+std::string series_of(std::string name) {
+  std::erase_if(name, [](char letter) { return letter >= '0' && letter <= '9'; });
+  return name;
+}
+
+}  // namespace
+
 void StepFiles::begin(const std::string& name, const FileNote& note) {
   files_[name] = {.found = Found{static_cast<uint64_t>(facts_of_file(name).st_size), note},
                   .number = openings_,
@@ -20,14 +29,43 @@ void StepFiles::begin(const std::string& name, const FileNote& note) {
 void StepFiles::begin_whole(const std::string& name, const FileNote& note, Loss loss) {
   File& file = files_.try_emplace(name, File{.number = openings_}).first->second;
   file.is_whole = true;
-  file.is_lost = loss.is_by_set_up || loss.new_folder || note.kind == FileNote::Kind::kLost;
+  const bool was_lost = note.kind == FileNote::Kind::kLost;
+  file.is_lost = loss.is_by_set_up || loss.new_folder || (was_lost && !note.is_only_missing());
+  file.is_missing = !file.is_lost && (loss.is_unexplained || was_lost);
+  file.awaits_cut = note.is_written_over();
+  if (note.is_thinned()) note_thinning(name);
   file.loss = std::move(loss);
+}
+
+void StepFiles::note_thinning(const std::string& name) {
+  if (thinned_.size() < kMostFirstOpenings) thinned_.insert(series_of(name));
+}
+
+// Steps that keep only the last few, and whoever moves them away, go on doing so. A wrapper clears a series once. A
+// process that ends may remove a scratch file of its own, or a folder that the next one does not make again.
+void StepFiles::judge_missing(FileDoubts& doubts) {
+  std::map<std::string, std::vector<std::string>> missing;
+  for (const auto& [name, file] : files_)
+    if (file.is_missing && facts_of_file(name).st_mode == 0) missing[series_of(name)].push_back(name);
+  if (missing.empty()) return;
+  std::set<std::string> continued;
+  for (const auto& [name, file] : files_) {
+    if (!file.is_made_here || !missing.contains(series_of(name))) continue;
+    continued.insert(series_of(name));
+    if (facts_of_file(name).st_mode == 0) note_thinning(name);
+  }
+  for (const auto& [series, names] : missing) {
+    if (names.size() < 2 || thinned_.contains(series)) continue;
+    for (const std::string& name : names)
+      if (continued.contains(series) || facts_of_file(name.substr(0, name.rfind('/') + 1)).st_mode != 0)
+        doubts.emplace(name, FileDoubt::kCleared);
+  }
 }
 
 // Another rank has written it again. Or the repeated steps make its folder anew, and so it was they before.
 bool StepFiles::is_loss_harmless(const std::string& name, const File& file) {
   const std::optional<Folder>& folder = file.loss.new_folder;
-  return (file.loss.is_gone && !file.latest && facts_of_file(name).st_size > 0) ||
+  return (file.loss.is_gone && !file.awaits_cut && !file.latest && facts_of_file(name).st_size > 0) ||
          (folder && time_of_making(folder->name) > folder->made_at);
 }
 
@@ -69,13 +107,22 @@ void StepFiles::on_opening(const std::string& name, const Opening& opening, bool
   File& file = place->second;
   file.number = ++openings_;
   if (opening.how == How::kRemoved) {
-    file.is_whole = file.is_lost = false;
+    file.is_whole = file.is_lost = file.is_missing = false;
+    note_thinning(name);
     if (!file.found || !file.found->note) on_cut(name, file, {}, doubts);
     return forget_oldest();
   }
+  // A container's library sets the length as it closes the file.
+  if (opening.how == How::kCut && opening.is_container && file.latest && file.latest->is_container) return;
+  if (opening.how == How::kCut) {
+    if (file.cut && opening.length <= file.cut->length) file.number_before_no_growth = file.cut_number;
+    file.cut = opening, file.cut_number = file.number;
+  }
   const bool is_unjudged = is_new || (file.is_whole && !file.latest && !file.is_made_here);
   if (opening.how == How::kCut || (opening.has_no_old_bytes() && opening.how != How::kAppending))
-    file.is_whole = file.is_made_here = true, file.is_lost = false;
+    file.is_whole = file.is_made_here = true, file.is_lost = file.is_missing = false;
+  file.awaits_cut &= opening.how != How::kCut;
+  file.is_lost |= file.awaits_cut && opening.has_no_old_bytes();
   if (opening.how == How::kEmptied || opening.how == How::kCut) {
     on_cut(name, file, opening, doubts);
     return forget_oldest();
@@ -91,9 +138,9 @@ void StepFiles::on_opening(const std::string& name, const Opening& opening, bool
   }
   judge(name, file, opening.length, opening.written_at, doubts);
   if (file.found && !file.found->opening) file.found->opening = opening;
-  // Another rank has emptied it in between.
+  // Another rank has emptied it in between. Threads may log their openings out of order.
   if (file.latest && opening.how == How::kAppending && opening.length <= file.latest->length &&
-      opening.written_at != file.latest->written_at && opening.inode == file.latest->inode && opening.length > 0)
+      opening.written_at > file.latest->written_at && opening.inode == file.latest->inode && opening.length > 0)
     file.is_rewritten = true;
   file.is_carried |= opening.length > 0 || opening.how == How::kAppending;
   file.appends |= opening.how == How::kAppending;
@@ -106,7 +153,7 @@ void StepFiles::on_opening(const std::string& name, const Opening& opening, bool
 void StepFiles::forget_oldest() {
   if (files_.size() <= 2 * kMostStepFiles) return;
   const auto weight = [](const File& file) {
-    return std::pair(file.is_carried || file.found || file.is_lost, file.number);
+    return std::pair(file.is_carried || file.found || file.is_lost || file.is_missing, file.number);
   };
   std::vector<std::pair<bool, uint64_t>> weights;
   for (const auto& [name, file] : files_) weights.push_back(weight(file));
@@ -126,7 +173,7 @@ void StepFiles::look(FileDoubts& doubts) {
 }
 
 void StepFiles::finish(FileDoubts& doubts) {
-  look(doubts);
+  look(doubts), judge_missing(doubts);
   for (const auto& [name, file] : files_) {
     if (file.is_lost) doubts.emplace(name, FileDoubt::kCleared);
     if (!file.found || !file.found->note) continue;
@@ -159,13 +206,22 @@ std::vector<SeenFile> StepFiles::see(uint64_t openings) {
   return seen;
 }
 
+bool StepFiles::is_written_over(const SeenFile& open, uint64_t openings) const {
+  const auto found = files_.find(open.name);
+  if (found == files_.end() || open.note.kind != FileNote::Kind::kFlushed || open.has_append_flag) return false;
+  const File& file = found->second;
+  return file.is_lost ||
+         (file.cut && file.number_before_no_growth > openings && !file.cut->is_container &&
+          file.cut->length == open.note.end.length && file.cut->written_at == nanoseconds_of(open.facts.st_mtim));
+}
+
 // The oldest and the latest that are still there. With no facts, they are not synced.
-void StepFiles::see_whole_files(uint64_t openings, std::vector<SeenFile>& seen) const {
+void StepFiles::see_whole_files(uint64_t openings, std::vector<SeenFile>& seen) {
   std::multimap<uint64_t, const std::string*> whole;
   for (const auto& [name, file] : files_) {
     if (!file.is_whole || (file.is_carried && !file.is_rewritten)) continue;
-    if (file.is_lost)
-      seen.push_back({.name = name, .note = {.kind = FileNote::Kind::kLost}});
+    if (file.is_lost || (file.is_missing && !thinned_.contains(series_of(name))))
+      seen.push_back({.name = name, .note = {.kind = FileNote::Kind::kLost, .appends = file.is_missing}});
     else
       whole.emplace(file.number, &name);
   }
@@ -173,6 +229,7 @@ void StepFiles::see_whole_files(uint64_t openings, std::vector<SeenFile>& seen) 
     const auto each = whole.extract(count % 2 == 0 ? whole.begin() : std::prev(whole.end()));
     const std::string& name = *each.mapped();
     const std::optional<SeenFile> now = see_closed_file(name);
+    if (!now && files_.at(name).is_made_here) note_thinning(name);
     if (!now || now->note.end.length == 0) continue;
     FileNote note{.kind = FileNote::Kind::kWhole,
                   .is_changed = each.key() > openings,
@@ -181,6 +238,8 @@ void StepFiles::see_whole_files(uint64_t openings, std::vector<SeenFile>& seen) 
     note.set_folders_made_at(youngest_folder_of(name).made_at);
     seen.push_back({.name = name, .note = note});
   }
+  for (SeenFile& file : seen)
+    if (file.note.kind == FileNote::Kind::kWhole) file.note.is_at_end = thinned_.contains(series_of(file.name));
 }
 
 }  // namespace halyard::checkpoint

@@ -24,6 +24,7 @@ class StepFiles {
     bool is_gone = false;
     bool is_by_set_up = false;           // as some rank has seen
     std::optional<Folder> new_folder{};  // or else this has taken the place of its own since the save
+    bool is_unexplained = false;         // or else it has gone within one job, and nobody was seen to remove it
   };
 
   void on_opening(const std::string& name, const Opening& opening, bool is_in_loop, const GoingBack&, FileDoubts&);
@@ -41,6 +42,8 @@ class StepFiles {
   uint64_t openings() const { return openings_; }
   // Those that a save must note. A note says `is_changed` if more than `openings` had come by the file's latest.
   std::vector<SeenFile> see(uint64_t openings);
+  // Whether steps since so many `openings` write this open file from its start and cut it, so that it is as if whole.
+  bool is_written_over(const SeenFile& open, uint64_t openings) const;
 
  private:
   // What going back has found, until the file is judged.
@@ -54,10 +57,14 @@ class StepFiles {
     std::optional<Found> found;
     std::optional<Opening> first, latest;
     Loss loss{};
-    uint64_t number = 0;  // of the latest opening
+    std::optional<Opening> cut{};                          // the latest
+    uint64_t cut_number = 0, number_before_no_growth = 0;  // of that, and of one whose next has left it no longer
+    uint64_t number = 0;                                   // of the latest opening
     bool is_carried = false, appends = false;
     bool is_whole = false, is_made_here = false;  // by some step, and by one of this process
     bool is_lost = false;                         // unless a step writes it again
+    bool is_missing = false;                      // likewise, and unless others of its series go too
+    bool awaits_cut = false;                      // steps write it over, so to open it anew is not to write it
     bool is_rewritten = false;                    // by steps, again and again, so no going back can harm it
   };
 
@@ -65,9 +72,13 @@ class StepFiles {
   static void on_cut(const std::string& name, File& file, const Opening& opening, FileDoubts& doubts);
   static bool is_loss_harmless(const std::string& name, const File& file);
   void forget_oldest();
-  void see_whole_files(uint64_t openings, std::vector<SeenFile>& seen) const;
+  void see_whole_files(uint64_t openings, std::vector<SeenFile>& seen);
+  void note_thinning(const std::string& name);
+  void judge_missing(FileDoubts& doubts);
 
   std::map<std::string, File> files_;
+  // A series is the files whose names differ only in their digits. These have lost some while the steps ran.
+  std::set<std::string> thinned_;
   uint64_t openings_ = 0;
 };
 

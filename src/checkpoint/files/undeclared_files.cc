@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 #include <cstdlib>
+#include <fstream>
 #include <thread>
 
 #include "base/error.h"
@@ -27,8 +28,37 @@ std::string path_behind(const Fd& folder, int descriptor) {
 
 bool is_the_kernels(const std::string& path) { return path.starts_with("/proc/") || path.starts_with("/sys/"); }
 
+// SQLite holds back only an open transaction, for which it locks this byte. With a write-ahead log it does not.
+bool is_idle_database(int descriptor) {
+  constexpr off_t kReservedByte = 0x40000001, kPlaceOfWriteVersion = 18;
+  struct flock lock {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kReservedByte, .l_len = 1
+  };
+  return has_mark(descriptor, 0, kMarkOfSqlite) && has_mark(descriptor, kPlaceOfWriteVersion, "\1") &&
+         syscall(SYS_fcntl, descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+}
+
+// What is stored in a shared mapping is in the file at once.
+class SharedMappings {
+ public:
+  bool has(const std::string& path) {
+    if (!paths_) {
+      paths_.emplace();
+      std::ifstream lines("/proc/thread-self/maps");
+      for (std::string line; std::getline(lines, line);)
+        if (const size_t at = line.find('/'); at != line.npos && line.find(" rw-s ") < at)
+          paths_->insert(line.substr(at));
+    }
+    return paths_->contains(path);
+  }
+
+ private:
+  std::optional<std::set<std::string>> paths_;
+};
+
 // A pipe is like the standard output, whose lines may come twice. So only one that was not flushed matters.
-std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines) {
+std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines,
+                                 SharedMappings& mappings) {
   if (output.flushed == Flushed::kDoesNotMatter) return std::nullopt;
   const std::string path = path_behind(folder, output.descriptor);
   if (path.empty()) return std::nullopt;  // another thread has closed it
@@ -51,11 +81,15 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
   if (is_new) machine->second = local_machine_of(file.name);
   const auto length = static_cast<uint64_t>(file.facts.st_size);
   file.offset = std::max(syscall(SYS_lseek, output.descriptor, 0L, SEEK_CUR), 0L);
-  const bool is_flushed = output.flushed == Flushed::kYes || output.flushed == Flushed::kSequential;
+  const bool is_bare = output.flushed == Flushed::kUnknown && (output.flags & O_ACCMODE) == O_RDWR;
+  file.is_idle_database = is_bare && is_idle_database(output.descriptor);
+  file.is_mapped = is_bare && !is_container(output.descriptor) && mappings.has(path);
+  const bool is_flushed = output.flushed == Flushed::kYes || output.flushed == Flushed::kSequential ||
+                          file.is_idle_database || file.is_mapped;
   file.has_append_flag = (output.flags & O_APPEND) != 0;
   file.note = {.kind = is_flushed ? FileNote::Kind::kFlushed : FileNote::Kind::kUnflushed,
                .appends = file.has_append_flag || output.flushed == Flushed::kSequential,
-               .is_at_end = file.offset == length,
+               .is_at_end = file.offset == length && !file.is_mapped,
                .end = {length},
                .machine = machine->second,
                .inode = file.facts.st_ino};
@@ -113,10 +147,11 @@ bool is_written_by_first_set_up(const std::string& name, int64_t began_at) {
 std::vector<SeenFile> see_files(std::span<const Output> outputs) {
   std::vector<SeenFile> files;
   std::map<dev_t, uint64_t> machines;
+  SharedMappings mappings;
   std::map<std::pair<dev_t, ino_t>, size_t> places;
   const Fd folder(open("/proc/thread-self/fd", O_PATH | O_CLOEXEC));
   for (const Output& output : outputs) {
-    std::optional<SeenFile> file = see_file(output, folder, machines);
+    std::optional<SeenFile> file = see_file(output, folder, machines, mappings);
     if (!file) continue;
     const auto [place, is_new] = places.try_emplace({file->facts.st_dev, file->facts.st_ino}, files.size());
     if (is_new) {
@@ -126,6 +161,7 @@ std::vector<SeenFile> see_files(std::span<const Output> outputs) {
     SeenFile& first = files[place->second];
     if (first.is_only_synced && !file->is_only_synced) std::swap(first, *file);
     first.note.kind = std::max(first.note.kind, file->note.kind);
+    first.is_mapped |= file->is_mapped;
     first.has_append_flag |= file->has_append_flag;
     first.note.appends |= file->note.appends;
     first.is_only_synced &= file->is_only_synced;

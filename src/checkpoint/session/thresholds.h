@@ -77,6 +77,11 @@ constexpr uint64_t kLongestCopyForAReader = 256 * kMiB;
 constexpr uint64_t kFileSampleBytes = 256;
 // And so much is searched for output that is there twice, or for a filling.
 constexpr uint64_t kSearchedFileBytes = 1 * kMiB;
+// What is added to a container lands within so much of its end. A shorter run of zeros there is taken for data.
+constexpr uint64_t kMeasuredContainerBytes = 4 * kMiB;
+constexpr uint64_t kLeastBlankBytes = 16;
+// A restore reads so much of the undeclared files, in case the program writes them anew.
+constexpr uint64_t kMostRememberedFileBytes = 64 * kMiB;
 // The table of the files that a process has opened, and how far a search in it goes.
 constexpr size_t kMostFirstOpenings = 16384;
 constexpr size_t kMostTriedSlots = 64;

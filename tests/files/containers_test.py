@@ -1,0 +1,146 @@
+"""Files that a library keeps for the program. Steps that add to one are named, and those that set their own part are not."""
+import subprocess
+import textwrap
+import unittest
+
+from programs import FilesTest, numbers
+from scripts import PYTHON
+
+TOOLS = """
+import contextlib, io, sqlite3, tarfile, zipfile
+def table():
+    base = sqlite3.connect("report", isolation_level=None)
+    base.execute("pragma synchronous = off"), base.execute("create table if not exists t (step integer primary key, value)")
+    return base
+def sql(text, *values):
+    with contextlib.closing(table()) as base:
+        return base.execute(text, values).fetchall()
+def hdf5(change):
+    with __import__("h5py").File("report", "a") as file:
+        change(file, file.require_dataset("rows", file["rows"].shape if "rows" in file else (0, 3), float, maxshape=(None, 3), chunks=(64, 3)))
+def set_row(rows, row, value, least=0):
+    rows.resize(max(row + 1, least), 0)
+    rows[row] = value
+def member(step):
+    with zipfile.ZipFile("report", "a") as file:
+        file.writestr(str(time.time()), "x")
+def entry(step):
+    with tarfile.open("report", "a") as file:
+        file.addfile(tarfile.TarInfo(str(step)))
+"""
+TWICE = "the file 'report' (may have rows or members|has the output) of the repeated steps twice|from before the restart twice"
+
+
+class Containers(FilesTest):
+    def stepping(self, each_step: str, before: str = "pass", after: str = "pass") -> None:
+        if "hdf5" in each_step and subprocess.run([PYTHON, "-c", "import h5py"], stderr=subprocess.DEVNULL).returncode:
+            self.skipTest("this needs h5py")
+        (self.folder / "report").unlink(missing_ok=True)
+        self.program(TOOLS + textwrap.dedent(f"""
+            def work(first):
+                if WRITES: {before}
+                for step in range(first, 12):
+                    checkpoint.step(step), checkpoint.wait()
+                    if WRITES: {each_step}
+                    reach(step)
+                if WRITES: {after}
+            checkpoint = saving()
+            checkpoint.run(work)"""))
+
+
+class RowsAdded(Containers):
+    def test_each_is_named(self) -> None:
+        for each_step in ["sql('insert into t (value) values (?)', step)", "hdf5(lambda file, rows: set_row(rows, len(rows), step + 1))",
+                          "member(step)", "entry(step)"]:
+            for death in "3", "8":
+                with self.subTest(each_step, death=death):
+                    self.stepping(each_step)
+                    self.assert_in_doubt(self.job(death), TWICE)
+
+    def test_so_it_is_if_few_steps_add_or_a_child_does(self) -> None:
+        for parts in [("step % 4 or sql('insert into t (value) values (?)', step)", "table().close()"), ("os.system('tar rf report main.py')",)]:
+            with self.subTest(parts):
+                self.stepping(*parts)
+                self.assert_in_doubt(self.job("8"), TWICE)
+
+    def test_so_it_is_after_a_rejoin_and_in_a_new_job(self) -> None:
+        self.stepping("entry(step)")
+        self.assert_in_doubt(self.job("8", REJOIN=1), TWICE)
+        self.stepping("entry(step)")
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        self.assert_in_doubt(self.job(DIRECTORY="saved"), TWICE)
+
+
+class RowsSet(Containers):
+    def test_none_is_named(self) -> None:
+        for parts in [("sql('insert or replace into t values (?, ?)', step, time.time())",), ("sql('insert or ignore into t values (?, 1)', step)",),
+                      ("sql('insert into t values (?, 1)', step)", "sql('delete from t where step >= ?', first)"),
+                      ("hdf5(lambda file, rows: set_row(rows, step, step + 1, 12))",),
+                      ("hdf5(lambda file, rows: (set_row(rows, step, step + 1), file.attrs.create('step', step)))",)]:
+            with self.subTest(parts):
+                self.stepping(*parts)
+                self.lines(self.job("3 8 11"))
+
+    def test_nor_one_that_the_lost_steps_have_not_added_to(self) -> None:
+        self.stepping("step % 4 or entry(step)")
+        self.lines(self.job("7 11"))
+
+
+class KeptOpen(Containers):
+    def test_a_mapped_array(self) -> None:
+        self.stepping("array[step] = 97 + step", "array = np.memmap('report', 'u1', 'r+' if first else 'w+', shape=12)")
+        self.assert_right(self.job("3 8 11"), "abcdefghijkl")
+        self.stepping("array[step] = 97 + step", "array = np.memmap('report', 'u1', 'w+', shape=12)")
+        self.assert_in_doubt(self.job("8"), "the file 'report' was written anew")
+        self.stepping("array[step] = 97 + step", "array = np.memmap('report', 'u1', 'r+' if first else 'w+', shape=99); array[:] = 46")
+        self.assert_in_doubt(self.job("8"), "the file 'report' was written anew")
+
+    def test_a_database_between_transactions(self) -> None:
+        count = "say(*base.execute('select count(*) from t').fetchone())"
+        for parts in [("base.execute('insert or replace into t values (?, ?)', (step, time.time()))", "base = table()"),
+                      ("base.execute('insert into t values (?, 1)', (step,))", "base = table(); base.execute('delete from t where step >= ?', (first,))")]:
+            with self.subTest(parts):
+                self.stepping(*parts, count)
+                self.assertEqual(self.lines(self.job("3 8 11")), ["12"])
+
+    def test_one_that_gets_rows_twice_or_holds_them_back_is_named(self) -> None:
+        self.stepping("base.execute('insert into t (value) values (?)', (step,))", "base = table()")
+        self.assert_in_doubt(self.job("8"), TWICE)
+        (self.folder / "report").unlink()
+        self.assert_in_doubt(self.job("3"), TWICE)
+        self.stepping("base.execute('insert into t (value) values (?)', (step,))", "base = table(); base.execute('begin')", "base.commit()")
+        self.assert_in_doubt(self.job("8"), "the file 'report' may lack output")
+
+    def test_so_is_one_in_a_program_that_saves_by_hand(self) -> None:
+        self.program(TOOLS + textwrap.dedent("""
+            base, checkpoint = WRITES and table(), saving(interval=0)
+            first = 0
+            with contextlib.suppress(halyard.NoCheckpoint):
+                first = checkpoint.restore()
+            for step in range(first, 12):
+                WRITES and base.execute('insert into t (value) values (?)', (step,)), reach(step)
+                if step % 5 == 4:
+                    checkpoint.save(step + 1), checkpoint.wait()"""))
+        self.assert_in_doubt(self.job("8"), TWICE)
+
+    def test_a_progress_file_that_each_step_writes_over(self) -> None:
+        each_step = "file.seek(0), print('at', step, file=file), file.truncate()"
+        self.stepping(each_step, "file = open('report', 'w')")
+        self.assert_right(self.job("3 8 11"), "at 11\n")
+        self.stepping(f"step < 4 and ({each_step})", "file = open('report', 'w')")
+        self.assert_in_doubt(self.job("8 11"), "the file 'report' was written by a saved step")
+        self.stepping("print('at', step, file=file), file.truncate()", "file = open('report', 'w')")
+        self.assert_in_doubt(self.job("8"), "the file 'report' is shorter")
+
+    def test_a_log_that_is_written_anew_up_to_the_restored_step(self) -> None:
+        anew = "file = open('report', 'w'); file.writelines(f'{each}\\n' for each in range(first))"
+        for each_step, before in ("print(step, file=file, flush=True)", anew), ("print(step, file=open('report', 'a'))", anew + "; file.close()"):
+            with self.subTest(each_step):
+                self.stepping(each_step, before)
+                self.assert_right(self.job("3 8 11"), numbers(12))
+                self.stepping(each_step, before.replace("{each}", "{0}"))
+                self.assert_in_doubt(self.job("8"), "the file 'report' (is shorter|was written anew)")
+
+
+if __name__ == "__main__":
+    unittest.main()
