@@ -48,12 +48,17 @@ module halyard_grids
     module procedure halyard_grid_block, block_by_position
   end interface
 
+  ! One more argument of the first would break the programs that are linked with it.
+  interface halyard_grid_create
+    module procedure halyard_grid_create, create_with_costs
+  end interface
+
 contains
 
   ! `cells` has one element for each axis, and so do `periodic` and `blocks`. `block_cells` lists the lengths of the
   ! blocks along the first axis, then the second, then the third. `cells` and `block_cells` are of kind 4 or 8.
   subroutine halyard_grid_create(group, cells, grid, periodic, blocks, min_block_cells, block_cells, placement, &
-                                 members, stat, costs)
+                                 members, stat)
     type(halyard_group), intent(in) :: group
     type(*), intent(in) :: cells(..)
     type(halyard_grid), intent(out) :: grid
@@ -61,7 +66,21 @@ contains
     integer, intent(in), optional :: blocks(:), min_block_cells, placement, members(:)
     type(*), intent(in), optional :: block_cells(..)
     integer, intent(out), optional :: stat
-    type(halyard_cost), intent(in), optional :: costs(:)
+    type(halyard_cost) :: no_costs(0)
+    call create_with_costs(group, cells, grid, periodic, blocks, min_block_cells, block_cells, placement, members, &
+                           stat, no_costs)
+  end subroutine
+
+  subroutine create_with_costs(group, cells, grid, periodic, blocks, min_block_cells, block_cells, placement, &
+                               members, stat, costs)
+    type(halyard_group), intent(in) :: group
+    type(*), intent(in) :: cells(..)
+    type(halyard_grid), intent(out) :: grid
+    logical, intent(in), optional :: periodic(:)
+    integer, intent(in), optional :: blocks(:), min_block_cells, placement, members(:)
+    type(*), intent(in), optional :: block_cells(..)
+    integer, intent(out), optional :: stat
+    type(halyard_cost), intent(in) :: costs(:)
     type(grid_options) :: options
     type(c_cost), allocatable, target :: boxes(:)
     integer(c_int), allocatable, target :: listed(:)
@@ -79,10 +98,10 @@ contains
     end if
     if (present(min_block_cells)) options%min_block_cells = min_block_cells
     if (present(placement)) options%placement = placement
-    if (present(costs)) then
+    if (size(costs) > 0) then
       boxes = [(c_cost(costs(i)%first - 1, costs(i)%last, costs(i)%cost), i = 1, size(costs))]
       options%cost_count = size(boxes)
-      if (size(boxes) > 0) options%costs = c_loc(boxes)
+      options%costs = c_loc(boxes)
     end if
     status = c_group_size(handle_of(group), group_size)
     if (present(members) .and. status == HALYARD_OK) then

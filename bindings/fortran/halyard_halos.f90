@@ -16,16 +16,31 @@ module halyard_halos
     type(c_ptr), private :: handle = c_null_ptr
   end type
 
+  ! One more argument of the first would break the programs that are linked with it.
+  interface halyard_halo_create
+    module procedure halyard_halo_create, create_with_bits
+  end interface
+
 contains
 
   ! `types` has one of the HALYARD_STRIP constants for each edge. It lets strips of reals be compressed.
-  ! `bits` has a number for each edge too: what its strips are rounded to, or 0 to keep them exact.
-  subroutine halyard_halo_create(group, edges, halo, stat, types, bits)
+  subroutine halyard_halo_create(group, edges, halo, stat, types)
     type(halyard_group), intent(in) :: group
     type(halyard_edge), intent(in) :: edges(:)
     type(halyard_halo), intent(out) :: halo
     integer, intent(out), optional :: stat
-    integer, intent(in), optional :: types(:), bits(:)
+    integer, intent(in), optional :: types(:)
+    call create_with_bits(group, edges, halo, stat, types, spread(0, 1, size(edges)))
+  end subroutine
+
+  ! `bits` has a number for each edge too: what its strips are rounded to, or 0 to keep them exact.
+  subroutine create_with_bits(group, edges, halo, stat, types, bits)
+    type(halyard_group), intent(in) :: group
+    type(halyard_edge), intent(in) :: edges(:)
+    type(halyard_halo), intent(out) :: halo
+    integer, intent(out), optional :: stat
+    integer, intent(in), optional :: types(:)
+    integer, intent(in) :: bits(:)
     integer(c_int), allocatable :: c_types(:), c_bits(:)
     integer(c_int) :: refused
     ! Each refusal makes a call that the library refuses too, so that this rank cannot go on a call behind.
@@ -35,8 +50,7 @@ contains
     end if
     c_types = spread(HALYARD_STRIP_BYTES, 1, size(edges))
     if (present(types)) c_types = types
-    c_bits = spread(0, 1, size(edges))
-    if (present(bits)) c_bits = bits
+    c_bits = bits
     if (size(c_types) /= size(edges) .or. size(c_bits) /= size(edges)) then
       refused = c_halo_create(handle_of(group), [halyard_edge(0, 0, 0, 0, 0)], [-1], [0], 1_c_size_t, halo%handle)
       call refuse(HALYARD_BAD_ARRAY, trim(merge('types', 'bits ', size(c_types) /= size(edges))) // &

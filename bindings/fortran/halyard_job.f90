@@ -9,12 +9,30 @@ module halyard_job
   public :: halyard_init_resilient, halyard_rejoin, halyard_host_of, halyard_current_host_of, halyard_is_out
   public :: halyard_span_begin, halyard_span_end
 
+  ! One more argument of the first would break the programs that are linked with it.
+  interface halyard_init
+    module procedure halyard_init, init_with_early_set_up
+  end interface
+
+  interface halyard_init_resilient
+    module procedure halyard_init_resilient, init_resilient_with_early_set_up
+  end interface
+
 contains
 
   ! With `communicator`, the job is that MPI communicator's processes, with the same ranks. From mpi_f08, pass its
   ! MPI_VAL. `heap_bytes` overrides HALYARD_HEAP_SIZE.
-  subroutine halyard_init(set_up_despite_failure, stat, communicator, heap_bytes, will_rejoin, early_set_up)
-    logical, intent(in), optional :: set_up_despite_failure, will_rejoin, early_set_up
+  subroutine halyard_init(set_up_despite_failure, stat, communicator, heap_bytes, will_rejoin)
+    logical, intent(in), optional :: set_up_despite_failure, will_rejoin
+    integer, intent(out), optional :: stat
+    integer, intent(in), optional :: communicator
+    integer(c_int64_t), intent(in), optional :: heap_bytes
+    call init_with_early_set_up(set_up_despite_failure, stat, communicator, heap_bytes, will_rejoin, .false.)
+  end subroutine
+
+  subroutine init_with_early_set_up(set_up_despite_failure, stat, communicator, heap_bytes, will_rejoin, early_set_up)
+    logical, intent(in), optional :: set_up_despite_failure, will_rejoin
+    logical, intent(in) :: early_set_up
     integer, intent(out), optional :: stat
     integer, intent(in), optional :: communicator
     integer(c_int64_t), intent(in), optional :: heap_bytes
@@ -22,7 +40,7 @@ contains
     integer :: status
     options%size = c_sizeof(options)
     ! These are off by default: halyard/job.h says what they gain and cost, and names the journal's pages.
-    if (present(early_set_up)) options%early_set_up = merge(1, 0, early_set_up)
+    options%early_set_up = merge(1, 0, early_set_up)
     if (present(will_rejoin)) options%will_rejoin = merge(1, 0, will_rejoin)
     if (present(set_up_despite_failure)) options%set_up_despite_failure = merge(1, 0, set_up_despite_failure)
     if (present(heap_bytes)) options%heap_bytes = heap_bytes
@@ -33,8 +51,16 @@ contains
   end subroutine
 
   ! For a program with checkpoints. It leaves SIGTERM to the launcher, and so lives to save when its machine shuts down.
-  subroutine halyard_init_resilient(stat, heap_bytes, will_rejoin, early_set_up)
-    logical, intent(in), optional :: will_rejoin, early_set_up
+  subroutine halyard_init_resilient(stat, heap_bytes, will_rejoin)
+    logical, intent(in), optional :: will_rejoin
+    integer, intent(out), optional :: stat
+    integer(c_int64_t), intent(in), optional :: heap_bytes
+    call halyard_init(.true., stat, heap_bytes=heap_bytes, will_rejoin=will_rejoin)
+  end subroutine
+
+  subroutine init_resilient_with_early_set_up(stat, heap_bytes, will_rejoin, early_set_up)
+    logical, intent(in), optional :: will_rejoin
+    logical, intent(in) :: early_set_up
     integer, intent(out), optional :: stat
     integer(c_int64_t), intent(in), optional :: heap_bytes
     call halyard_init(.true., stat, heap_bytes=heap_bytes, will_rejoin=will_rejoin, early_set_up=early_set_up)

@@ -15,6 +15,7 @@ if(TARGET halyard_fortran)
   target_link_libraries(fortran_grid_test PRIVATE halyard_fortran)
   halyard_job_test(fortran.grid RANKS 6 COMMAND $<TARGET_FILE:fortran_grid_test>)
   halyard_python_tests(fortran constants_test.py Constants)
+  halyard_python_tests(fortran linking_test.py Linking)
   # Programs that were built against version 0 would crash on this library.
   add_test(NAME fortran.soname
            COMMAND echo $<TARGET_SONAME_FILE_NAME:halyard_fortran> $<TARGET_FILE_NAME:halyard_fortran>)
