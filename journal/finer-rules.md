@@ -138,6 +138,11 @@ When a rank calls Open MPI's `MPI_Init`, its launcher starts `halyard-pmix`, who
 A trial of `HALYARD_COMPRESS=auto` spends 8 to 28 steps on the slower way. Each edge keeps up to twelve past strips of each field in each direction.
 A compressed strip carries a checksum, and one that fails is read again uncompressed, which the counter `strips_refetched` shows.
 
+## Python
+
+An exit with an error outside `checkpoint.run` first gives the others 2 s to finalize. An exception in a thread that has made a collective call, an exchange or a checkpoint's call fails the rank at once, and one in another thread as the rank ends.
+Ctrl-C gives a blocked collective call half a second, and a handler of the program's own runs only when a call has returned. A member in Fortran has its type of number and its size compared, unless the array is of `uint8`, and one in C its size.
+
 ## OpenSHMEM
 
 | Topic | In Halyard |
