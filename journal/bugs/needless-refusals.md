@@ -1,6 +1,6 @@
 # Two needless refusals
 
-**Found by** [the half-way check](../half-way-check.md). Both are open, and have no expected failure in the tests. Neither changes a result.
+**Found by** [the half-way check](../half-way-check.md). Neither changes a result. The first is fixed: a shot's loop now has its `Shots`' name and description in its own name (`python.ChangedModel`). The second is open, and has no expected failure in the tests.
 
 | Program | What happens | Cause |
 |---|---|---|

@@ -116,6 +116,23 @@ class ChangedModel(Running):
             """, "--restarts", 1)
         self.assertEqual(run.stdout, "1010.0\n")
 
+    def test_two_sums_of_different_names_may_have_the_same_arguments(self) -> None:
+        run = self.job(1, """
+            halyard.init(resilient=True)
+            def shot(shots, amount):
+                u = np.zeros(1)
+                for step in shots.steps(5, {"u": u}, interval_steps=1):
+                    if (halyard.incarnation(), amount, step) == (0, 100, 4):
+                        os.kill(os.getpid(), 9)
+                    u += amount
+                return u[0]
+            def total(name, amount):
+                shots = halyard.Shots(1, name=name)
+                return shots.run(lambda: shots.sum(lambda number: shot(shots, amount)))
+            print(total("coarse", 1), total("fine", 100))
+            """, "--restarts", 1)
+        self.assertEqual(run.stdout, "5.0 500.0\n")
+
 
 class WrappedSteps(Running):
     def restarted(self, steps: str) -> tuple[str, str]:

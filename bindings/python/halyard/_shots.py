@@ -85,6 +85,7 @@ class Shots:
         self._begun_turn = -1  # of the latest that the program has entered
         self._loops: list[Checkpoint] | None = None  # that `steps` has made for the shot under way
         options.setdefault("name", "shots")
+        self._identity = repr((options["name"], options.get("description"))).encode()
         self.checkpoint = Checkpoint({}, **options)  #: for :meth:`Checkpoint.add_input` and its ``info``
         self.checkpoint.add_functions("sums", self._save, self._restore)
 
@@ -160,7 +161,9 @@ class Shots:
                     array[...] = np.zeros((), array.dtype)
                 return _timed_steps(count)
             # It may be saved though its sum's arguments are not, so the name must tell it from a loop with others.
-            options.setdefault("name", f"shot-{self._number}-loop-{turn}-{self._digests[-1].hex()}")
+            # It must also tell it from a loop of another `Shots`.
+            digest = hashlib.sha256(self._identity + self._digests[-1]).hexdigest()[:16]
+            options.setdefault("name", f"shot-{self._number}-loop-{turn}-{digest}")
             loops.append(Checkpoint(state, group=self.group, **options))
             loops[-1].mark_repeatable()
             for name in cleared:
