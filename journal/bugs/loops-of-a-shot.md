@@ -13,7 +13,8 @@ A resumed loop begins at a later step. `enumerate` then counted from 0 again, an
 The calls to the library are those of a right loop, but the interpreter knows who asks for the iterator.
 
 **Fix.** A loop gets an object only if the asking frame stands at `GET_ITER` followed by `FOR_ITER`, and is no generator or comprehension. Any other gets all its steps, and a warning. The group's members vote, since one alone may have a progress bar.
-Bytecode that is not recognized counts as wrapped, so a later Python can cost protection, but no answer. `python.WrappedSteps` failed in all six forms without it.
+Bytecode that is not recognized counts as wrapped, so a later Python can cost protection, but no answer. `python.WrappedSteps` failed in six forms without it.
+The first version knew a comprehension by its code's name. Python 3.12 inlines those, and with 3.14 the inner loop of one passed. Now the loop's body is read. The rule was tried by hand with Python 3.9, 3.11, 3.13 and 3.14, also under a tracer.
 
 | Weighed | Why not |
 |---|---|

@@ -24,5 +24,6 @@ Now that failure is final, if the waiting program could have been let into the j
 
 **Cost.** In `./a x; ./a y; true`, a second run that dies before it loads the library ends the job too, since the launcher sees the very same. With `&&` both deaths restart it.
 
-**What is left** takes a second failure, during the mixed run. [The restart then refuses the mixed checkpoint](two-programs-in-one-checkpoint.md), with the exceptions on that page. Runs that each give their own `description` never share an object.
+A second failure during the mixed run still restarts the job, but not to a status of 0. Either [the restart refuses the mixed checkpoint](two-programs-in-one-checkpoint.md), or the second run is refused for having an object like the first's. Both were run by hand. Unlike objects cannot be made together.
+A later job can resume the mixed checkpoint from a disk, if the user disregards the message.
 A library preloaded into the shell could see the death itself. It was not built, since it would enter every wrapper of every job, and still miss static shells and containers.

@@ -17,7 +17,7 @@
 The launcher sees nothing if the wrapper also redirects the standard error, or drops `PMI_FD`, without which there is no warning.
 
 **Fix.** `halyard_init` notes that the process lacks the launcher's `PMIX_NAMESPACE`. Such a process asks whether Open MPI has started before each save, in `halyard_finalize` and on exit, and tells the launcher over its socket. No other process pays anything.
-`launch.ServingPmix` has three orders of the calls, and gave status 0 without the fix.
+`launch.ServingPmix` has three orders of the calls, and gave status 0 without the fix. They were also run by hand with 5.0.11.
 
 **Weighed.** `halyard_init` could put the variables back, or set one that makes `MPI_Init` fail. But `setenv` races with the program's threads, and reaches children that are meant to run alone.
 

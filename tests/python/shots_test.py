@@ -159,6 +159,7 @@ class WrappedSteps(Running):
     def test_what_counts_or_collects_them_gets_all_of_them(self) -> None:
         for steps, right in {"list(steps)": "15.0", "enumerate(steps)": "30.0", "reversed(list(steps))": "15.0",
                              "[each for each in steps]": "15.0", "enumerate(handed_on(steps))": "30.0",
+                             "(lambda steps: [each for _ in [0] for each in steps])(steps)": "15.0",
                              "list(steps) if halyard.rank() else steps": "15.0"}.items():
             with self.subTest(steps):
                 total, errors = self.restarted(steps)

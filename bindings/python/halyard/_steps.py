@@ -5,14 +5,12 @@ journal/bugs/loops-of-a-shot.md has the reasons.
 """
 from __future__ import annotations
 
+import dis
+import functools
 import inspect
-import opcode
 import sys
-from types import FrameType
+from types import CodeType
 from typing import Callable, Iterator
-
-_GET_ITER, _FOR_ITER = opcode.opmap["GET_ITER"], opcode.opmap["FOR_ITER"]
-_PADDING = {opcode.EXTENDED_ARG, opcode.opmap.get("CACHE")}
 
 
 class Steps:
@@ -21,13 +19,28 @@ class Steps:
         self._begin = begin
 
     def __iter__(self) -> Iterator[int]:
-        return self._begin(_is_at_for_statement(sys._getframe(1)))
+        caller = sys._getframe(1)
+        return self._begin(_is_for_statement(caller.f_code, caller.f_lasti))
 
 
-def _is_at_for_statement(frame: FrameType) -> bool:
-    """False if in doubt. A generator may hand the steps on to anything, and so may a comprehension's result."""
-    code = frame.f_code
-    if code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR) or code.co_name.endswith("comp>"):
+@functools.lru_cache(maxsize=64)
+def _is_for_statement(code: CodeType, offset: int) -> bool:
+    """False if in doubt, and in a generator, which may hand the steps on to anything."""
+    if code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
         return False
-    operations = (each for each in code.co_code[frame.f_lasti::2] if each not in _PADDING)
-    return (next(operations, None), next(operations, None)) == (_GET_ITER, _FOR_ITER)
+    rest = [each for each in dis.get_instructions(code) if each.offset >= offset and each.opname != "EXTENDED_ARG"]
+    if [each.opname for each in rest[:2]] != ["GET_ITER", "FOR_ITER"]:
+        return False
+    return not _is_comprehension([each for each in rest[2:] if each.offset < rest[1].argval])
+
+
+def _is_comprehension(body: list[dis.Instruction]) -> bool:
+    """Whether a loop's body adds to a container that lies on the stack beneath the loop's own iterator."""
+    inner_ends: list[int] = []
+    for each in body:
+        inner_ends = [end for end in inner_ends if end > each.offset]
+        if each.opname == "FOR_ITER":
+            inner_ends.append(each.argval)
+        elif each.opname in ("LIST_APPEND", "SET_ADD", "MAP_ADD") and each.argval > len(inner_ends) + 1:
+            return True
+    return False
