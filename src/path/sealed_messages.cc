@@ -30,7 +30,7 @@ ByteView SealedMessages::seal_some(ByteSpan room) {
     const ByteView message = *outbox_.front();
     const auto length = static_cast<Length>(message.size());
     const ByteView piece = message.subspan(sealed_, std::min(message.size() - sealed_, kPieceBytes));
-    used += sealer_.seal({sealed_ == 0 ? bytes_of(length) : ByteView(), piece}, room.subspan(used)).size();
+    used += sealer_.seal({sealed_ == 0 ? bytes_of(length) : ByteView()}, room.subspan(used), piece).size();
     sealed_ += piece.size();
     if (sealed_ < message.size()) continue;
     sealed_ = 0;

@@ -142,7 +142,7 @@ void Job::deliver(const Packet& packet) {
   if (packet.channel == Channel::kRecord)
     to.node->handle(packet.from, packet.message, now_);
   else if (!to.store_is_deaf)
-    to.store->handle(packet.from, encoding::decode<Body>(packet.message), now_);
+    to.store->handle(packet.from, unbundle(packet.message).at(0), now_);
   run_launcher(to);
 }
 

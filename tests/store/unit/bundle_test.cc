@@ -18,7 +18,7 @@ TEST(Bundles, JoinWhatGoesTheSameWayInOrderAndStayShort) {
     for (const Body& body : unbundle(message))
       EXPECT_EQ(channel == Channel::kShards ? std::get<Piece>(body).first : std::get<Acknowledgement>(body).blocks,
                 (counts[{to, channel}]++));
-    EXPECT_THROW(unbundle(ByteView(message).first(message.size() - 1)), Error);
+    EXPECT_THROW(unbundle(Bytes(message.begin(), message.end() - 1)), Error);
   }
   for (const auto& [way, count] : counts) EXPECT_EQ(count, 8U);
 }

@@ -29,7 +29,7 @@ concept HasFields = requires(Field field) {
   field.fields();
 };
 template <typename Field>
-concept IsPlain = !HasFields<Field> && !std::is_same_v<Field, bool> &&
+concept IsPlain = !HasFields<Field> && !std::is_same_v<Field, bool> && !std::is_same_v<Field, ByteView> &&
                   (std::has_unique_object_representations_v<Field> || std::is_floating_point_v<Field>);
 
 template <typename Field>
@@ -81,7 +81,7 @@ inline void fill(ByteView& in, ByteSpan bytes) {
 template <typename Field>
 Field taken(ByteView& in);
 
-// Reads `field` off the front of `in`. Throws if `in` is too short for it.
+// Reads `field` off the front of `in`. Throws if `in` is too short for it. A ByteView in it then points into `in`.
 template <typename Field>
 void take(ByteView& in, Field& field) {
   if constexpr (HasFields<Field>) {
@@ -95,6 +95,10 @@ void take(ByteView& in, Field& field) {
     if (taken<bool>(in)) take(in, field.emplace(typename Field::value_type()));
   } else if constexpr (std::is_same_v<Field, bool>) {
     field = taken<uint8_t>(in) != 0;
+  } else if constexpr (std::is_same_v<Field, ByteView>) {
+    const auto count = taken<Length>(in);
+    if (count > in.size()) fail_malformed();
+    field = std::exchange(in, in.subspan(count)).first(count);
   } else if constexpr (IsPlain<Field>) {
     fill(in, writable_bytes_of(field));
   } else {

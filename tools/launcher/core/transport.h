@@ -18,7 +18,7 @@ class Transport {
  public:
   static constexpr size_t kLongestMessage = 16 * kMiB;
   // It is called from the loop, never from inside `send`. If it throws an Error, the message counts as malformed.
-  using Handler = std::function<void(Token from, ByteView message)>;
+  using Handler = std::function<void(Token from, Bytes message)>;
 
   // `to` may be this launcher, one whose contact is known, or one that has sent something here.
   virtual void send(Token to, Channel channel, Bytes message) = 0;

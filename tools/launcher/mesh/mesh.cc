@@ -152,7 +152,7 @@ class Mesh::State {
       sender.control.doubt();
     }
     if (kind == kCameDamaged) note_damage(from);
-    if (kind < kChannels && handlers[kind]) handlers[kind](from, frame);
+    if (kind < kChannels && handlers[kind]) handlers[kind](from, std::move(frame));
   } catch (const Error&) {
     return;  // a malformed message counts as lost
   } catch (const std::bad_alloc&) {

@@ -19,9 +19,13 @@ std::vector<Outgoing> bundle(std::vector<Outgoing> messages) {
   return bundles;
 }
 
-std::vector<Body> unbundle(ByteView message) {
+std::vector<Body> unbundle(Bytes message) {
+  const auto kept = std::make_shared<const Bytes>(std::move(message));
   std::vector<Body> bodies;
-  while (!message.empty()) encoding::take(message, bodies.emplace_back());
+  for (ByteView rest = *kept; !rest.empty();) {
+    encoding::take(rest, bodies.emplace_back());
+    if (auto* piece = std::get_if<Piece>(&bodies.back())) piece->message = kept;
+  }
   return bodies;
 }
 
@@ -61,6 +65,20 @@ void Context::send(Token to, Body body) {
   outbox.push_back({to,
                     piece || blocks || std::holds_alternative<HandedFile>(body) ? Channel::kShards : Channel::kStore,
                     std::move(message), damage.is_damaging(to, now)});
+}
+
+void Context::send(Token to, const Piece& piece, ByteView stripes) {
+  const uint64_t first = piece.first + piece.unchanged;
+  const size_t bytes = piece.label.bytes(first + piece.changed) - piece.label.bytes(first);
+  Bytes message = encoding::encode(Body(piece));
+  message.resize(message.size() - sizeof(encoding::Length));  // of `bytes`, which are the last field
+  encoding::put(message, static_cast<encoding::Length>(bytes));
+  const size_t size = message.size() + bytes;
+  message.reserve(size + encoding::kRoomAtEnd);
+  encode_shard(piece.label.shard, stripes, message);
+  HALYARD_ASSERT(piece.bytes.empty() && message.size() == size);
+  if (to == config.self) return to_self.push_back(std::move(unbundle(std::move(message)).front()));
+  outbox.push_back({to, Channel::kShards, std::move(message), damage.is_damaging(to, now)});
 }
 
 void Context::warn(const std::string& sentence) {

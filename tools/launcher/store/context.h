@@ -31,8 +31,8 @@ struct Outgoing {
 
 // Joins short messages that go the same way, since on small machines a message costs as much as 50 KiB in it.
 std::vector<Outgoing> bundle(std::vector<Outgoing> messages);
-// Throws if the message is malformed.
-std::vector<Body> unbundle(ByteView message);
+// Throws if the message is malformed. Its pieces keep it.
+std::vector<Body> unbundle(Bytes message);
 
 struct Context {
   Config config;
@@ -55,6 +55,8 @@ struct Context {
   std::string name_of(Token host) const;
 
   void send(Token to, Body body);
+  // The piece has no bytes yet. They are made from the part's `stripes`, straight into the message.
+  void send(Token to, const Piece& piece, ByteView stripes);
   // A recent warning is not repeated.
   void warn(const std::string& sentence);
 };

@@ -433,7 +433,7 @@ Acknowledgement::Gap Holdings::take(const Piece& piece, std::shared_ptr<Blob>& b
     }
   }
   if (const uint64_t had = blob->blocks() - changed_from; had < piece.changed)
-    if (!append(blob, ByteView(piece.bytes).subspan(had * kBlockBytes), piece.changed - had))
+    if (!append(blob, piece.bytes.subspan(had * kBlockBytes), piece.changed - had))
       return Acknowledgement::Gap::kLostPiece;
   return Acknowledgement::Gap::kNone;
 }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/huge_pages.h"
+#include "base/nontemporal_copy.h"
 #include "base/proc.h"
 
 namespace halyard::launcher::store {
@@ -74,7 +75,11 @@ class ChunkedMemory final : public Space {
         chunk = memory_.make_chunk(size);
       }
       const ByteSpan room = within_chunk(offset, bytes.size());
-      copy_bytes(bytes.first(room.size()), room);
+      // Only a loss has a shard read again. A whole chunk begins a cache line, and so does each of its blocks.
+      if (reinterpret_cast<uintptr_t>(room.data()) % kCacheLine == 0)
+        nontemporal_copy(room.data(), bytes.first(room.size()));
+      else
+        copy_bytes(bytes.first(room.size()), room);
       bytes = bytes.subspan(room.size());
       offset += room.size();
     }

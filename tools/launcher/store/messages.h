@@ -17,7 +17,8 @@ struct Piece {
   uint16_t unchanged = 0;  // so many blocks are as in the checkpoint `base`; they lie in one chunk
   std::optional<record::Stamp> base;
   uint16_t changed = 0;  // these follow them, in `bytes`
-  Bytes bytes;
+  ByteView bytes;
+  std::shared_ptr<const Bytes> message;  // in which `bytes` lie, once it has arrived
   HALYARD_FIELDS(label, layout, round, first, unchanged, base, changed, bytes)
 };
 

@@ -217,8 +217,8 @@ class Service::Worker {
         mail_(store_->mail()),
         watch_(loop, mail_.wake_loop.get(), [this] { collect(); }) {
     for (const Channel channel : {Channel::kStore, Channel::kShards})
-      transport.subscribe(channel, [this](Token from, ByteView message) {
-        post(PeerMessage{from, unbundle(message)});
+      transport.subscribe(channel, [this](Token from, Bytes message) {
+        post(PeerMessage{from, unbundle(std::move(message))});
         excuse_delay(from);
       });
     transport.watch_slow_arrivals([this](Token from) { post(SlowArrival{from}); });

@@ -144,15 +144,13 @@ void Spread::send_piece(Transfer& transfer) {
   for (; end < chunk_end && is_unchanged(transfer, end); ++end) ++piece.unchanged;
   for (; end < transfer.blocks && piece.changed < most && !is_unchanged(transfer, end); ++end) ++piece.changed;
 
-  const Shard shard = transfer.holder.shard;
+  const uint64_t data = transfer.holder.shard.data;
   Bytes buffer;
-  piece.bytes.reserve(piece.label.bytes(end) - piece.label.bytes(end - piece.changed));
-  encode_shard(shard,
-               part_->read_again((end - piece.changed) * shard.data, uint64_t{piece.changed} * shard.data, buffer),
-               piece.bytes);
+  context_.send(transfer.holder.host, piece,
+                part_->read_again((end - piece.changed) * data, piece.changed * data, buffer));
   // Copying takes the holder's time, so it too counts against the window.
-  const size_t cost = piece.bytes.size() + piece.unchanged * kBlockBytes * kMostBlocksInMessage / kChunkBlocks;
-  context_.send(transfer.holder.host, std::move(piece));
+  const size_t cost = piece.label.bytes(end) - piece.label.bytes(end - piece.changed) +
+                      piece.unchanged * kBlockBytes * kMostBlocksInMessage / kChunkBlocks;
   transfer.in_flight.emplace_back(end, cost);
   transfer.sent = end;
   in_flight_ += cost;
