@@ -125,6 +125,22 @@ TEST_F(Damage, HostsWithNoticeEachHandOverTheirOwnParts) {
   EXPECT_EQ(large.restore(three).found, Found::kPart);
 }
 
+TEST_F(Damage, ALargeShardGoesInLongPiecesWhichMayBeLostOrDamaged) {
+  for (const bool damages : {false, true}) {
+    Job lossy(1, {6, 6});
+    Group large{1, {2}, 70 * kMiB + 77};
+    lossy.add_spare();
+    lossy.run_for(1s);
+    (damages ? lossy.percent_damaged : lossy.percent_lost) = damages ? 1 : 5;
+    ASSERT_EQ(large.save(lossy).status, HALYARD_OK);
+    EXPECT_GT(lossy.longest_message, 2 * kMostBlocksInMessage * kBlockBytes);
+    lossy.percent_damaged = lossy.percent_lost = 0;
+    lossy.hosts[2].crash();
+    ASSERT_TRUE(lossy.run_until([&] { return lossy.world().incarnation == 1; }));
+    EXPECT_EQ(large.restore(lossy).found, Found::kPart);
+  }
+}
+
 TEST_F(Damage, AWholeCheckpointNeedsNoReceipts) {
   run(six, {}, {20, 30});
   remove_receipts(30, on({1, 2, 3, 4, 5}));

@@ -114,6 +114,7 @@ bool Job::run_until(const std::function<bool()>& condition, Duration most) {
 
 void Job::send(Host& from, Token to, Channel channel, const Bytes& message) {
   ASSERT_LE(message.size(), Transport::kLongestMessage);
+  longest_message = std::max(longest_message, message.size());
   if (channel == Channel::kRecord) from.bytes_sent += message.size();
   if (channel == Channel::kShards) shard_traffic += message.size(), from.shards_sent += message.size();
   for (int copies = 1 - chance.percent(percent_lost) + chance.percent(percent_lost); copies > 0; --copies) {

@@ -108,6 +108,7 @@ class Job {
   uint64_t percent_damaged = 0;  // of the packets of 1,500 bytes in which the stores' messages go
   std::vector<std::string> warnings;
   size_t shard_traffic = 0;
+  size_t longest_message = 0;
 
  private:
   Host& add_host(std::shared_ptr<FakeDisk> disk);

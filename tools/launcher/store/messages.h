@@ -5,7 +5,7 @@
 
 namespace halyard::launcher::store {
 
-// The most blocks that one message carries.
+// The most blocks that one message carries, unless it is a piece of a large shard.
 constexpr uint64_t kMostBlocksInMessage = 16;
 
 // Some blocks of a shard, for its holder. With none, it only asks how far the holder has come.

@@ -135,9 +135,19 @@ bool Spread::is_unchanged(const Transfer& transfer, uint64_t stripe) const {
   return first < part_->blocks();
 }
 
+// Longer pieces take fewer wake-ups, which gains a large shard a tenth. See journal/large-saves.md.
+uint64_t Spread::most_blocks_in_piece(const Transfer& transfer) const {
+  constexpr uint64_t kMostBlocksInLongPiece = 64, kFewestLongPieces = 32;
+  const Token host = transfer.holder.host;
+  const uint64_t most =
+      context_.damage.is_damaging(host, context_.now)
+          ? context_.damage.most_blocks(host, context_.now)
+          : std::clamp(transfer.blocks / kFewestLongPieces, kMostBlocksInMessage, kMostBlocksInLongPiece);
+  return std::clamp<uint64_t>(context_.config.window / (4 * kBlockBytes), 1, most);
+}
+
 void Spread::send_piece(Transfer& transfer) {
-  const uint64_t most = std::clamp<uint64_t>(context_.config.window / (4 * kBlockBytes), 1,
-                                             context_.damage.most_blocks(transfer.holder.host, context_.now));
+  const uint64_t most = most_blocks_in_piece(transfer);
   Piece piece = empty_piece(transfer);
   uint64_t end = piece.first;
   const uint64_t chunk_end = std::min(transfer.blocks, round_up(end + 1, kChunkBlocks));

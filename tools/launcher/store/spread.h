@@ -50,6 +50,7 @@ class Spread {
   Duration silence_of(const Transfer& transfer) const;
   Piece empty_piece(const Transfer& transfer) const;
   bool is_unchanged(const Transfer& transfer, uint64_t stripe) const;
+  uint64_t most_blocks_in_piece(const Transfer& transfer) const;
   void send_piece(Transfer& transfer);
   void fill_window();
 
