@@ -48,7 +48,11 @@ if(CMAKE_SCRIPT_MODE_FILE)
 
   foreach(tool ${HALYARD_TOOLS})
     list(APPEND below_tools ${tool})
-    check_includes(tools/${tool} "${below_tools}")
+    if(tool STREQUAL files) # it decodes the parts that this layer has encoded
+      check_includes(tools/${tool} "${below_tools};checkpoint")
+    else()
+      check_includes(tools/${tool} "${below_tools}")
+    endif()
   endforeach()
 
   function(check_inner_layers parent name)

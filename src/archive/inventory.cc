@@ -43,12 +43,16 @@ std::optional<Label> read_mark(const std::filesystem::path& object, const Checkp
   return file ? decode_mark(read_whole(file)) : std::nullopt;
 }
 
-std::optional<Layout> read_layout(const Fd& file, size_t part_bytes) {
+std::optional<Layout> read_preamble(const Fd& file) {
   Bytes preamble(Layout::kHeadBytes);
   const std::optional<size_t> length = read_at(file, 0, preamble) ? Layout::preamble_bytes(preamble) : std::nullopt;
   if (!length || *length > size_of(file)) return std::nullopt;
   preamble.resize(*length);
-  std::optional<Layout> layout = read_at(file, 0, preamble) ? Layout::parse(preamble) : std::nullopt;
+  return read_at(file, 0, preamble) ? Layout::parse(preamble) : std::nullopt;
+}
+
+std::optional<Layout> read_layout(const Fd& file, size_t part_bytes) {
+  std::optional<Layout> layout = read_preamble(file);
   if (layout && layout->has_tail() && part_bytes > layout->part_bytes())
     layout->set_tail_bytes(part_bytes - layout->part_bytes());
   return layout && layout->part_bytes() == part_bytes ? layout : std::nullopt;

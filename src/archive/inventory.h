@@ -23,7 +23,9 @@ uint64_t highest_run(const std::filesystem::path& object);
 
 std::optional<Manifest> read_manifest(const std::filesystem::path& object, const CheckpointId& id);
 std::optional<Label> read_mark(const std::filesystem::path& object, const CheckpointId& id);
-// Of a file that begins with a part of that size.
+// Of a file that begins with a part, which may be compressed. It does not know the size of the tail.
+std::optional<Layout> read_preamble(const Fd& file);
+// Of a file that begins with a plain part of that size.
 std::optional<Layout> read_layout(const Fd& file, size_t part_bytes);
 
 class PartFile {

@@ -15,6 +15,20 @@ PYTHON = os.environ.get("PYTHON")
 ENVIRONMENT = {"PYTHONPATH": str(Path(os.environ["BINARIES"]).parent / "python"), "PYTHONDONTWRITEBYTECODE": "1",
                "HALYARD_MOVE_SLOW_HOSTS": "off"}
 SEISMIC = program("halyard-seismic"), "--size", "16x4x8", "--steps", 60, "--checkpoint-every", 7
+COMPRESSIBLE = """
+import sys, halyard, numpy as np
+halyard.init(resilient=True)
+grid = halyard.Grid((96, 600))
+u = grid.zeros(0, dtype=np.float64)
+field = grid.add_field(u, 0)
+grid.commit()
+u[...] = np.arange(96 * 600.).reshape(96, 600)[grid.block.slices]
+checkpoint = halyard.Checkpoint({"u": u}, interval_steps=1)
+checkpoint.mark_field("u", field)
+if int(sys.argv[1]):
+    checkpoint.add_functions("notes", lambda: bytes(int(sys.argv[1])), lambda data: None)
+checkpoint.run(lambda first: [checkpoint.step(step) for step in range(first, 3)])
+"""
 
 
 def run(ranks, *command, hosts=1, disks=None, restarts=0, success=True):
@@ -23,7 +37,7 @@ def run(ranks, *command, hosts=1, disks=None, restarts=0, success=True):
     with Job(hosts, ranks, environment=ENVIRONMENT | same_work) as job:
         for host in range(hosts):
             job.start(host, None, ["run", "-n", ranks, "--restarts", restarts, *(job.host_arguments(host) if hosts > 1 else []),
-                                   *(["--checkpoint-dir", disks[host]] if disks else []), "--", *command])
+                                   *(["--checkpoint-dir", disks[host]] if disks and disks[host] else []), "--", *command])
         job.await_exit(LoopbackJob.LONGEST, success)
         return str(job)
 
@@ -245,6 +259,16 @@ class Exports(Test):
                 assert halyard.SavedField("{directory}", "u", step=4).step == 4
                 np.testing.assert_raises_regex(halyard.NoCheckpoint, "no field 'v'", halyard.SavedField, "{directory}", "v")
                 """)
+
+    def test_parts_that_a_host_without_a_disk_has_compressed_are_exported(self):
+        # With a tail, a compressed part may be longer than a plain one without.
+        for tail in 0, 400000:
+            disk = self.folder / f"disk-{tail}"
+            run(2, PYTHON, "-c", COMPRESSIBLE, tail, hosts=2, disks=[disk, None])
+            sizes = [path.stat().st_size - tail for path in disk.rglob("*")]
+            self.assertTrue(any(20000 < size < 100000 for size in sizes), sizes)  # a block has 230,400 bytes
+            self.export(disk, "u", "u.npy")
+            self.check("equal(np.load('u.npy'), np.arange(96 * 600.).reshape(96, 600))")
 
     def test_what_cannot_be_exported_is_named_and_the_older_file_stays(self):
         waves(3, directory=self.saved, steps=9)

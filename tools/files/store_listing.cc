@@ -7,6 +7,8 @@
 #include "archive/durable_files.h"
 #include "archive/inventory.h"
 #include "archive/patience.h"
+#include "checkpoint/state/field_codec.h"
+#include "checkpoint/state/state_functions.h"
 #include "files/report.h"
 #include "launcher/store/choice_notes.h"
 #include "launcher/store/old_format.h"
@@ -66,7 +68,7 @@ void add_store_file(const std::filesystem::path& path, Depth depth, StoreFiles& 
   share.files.emplace(label.rank, label.shard);
   if (label.shard != store::kWhole) return;
   share.parts.emplace(label.rank, path);
-  if (const auto layout = archive::read_layout(file, label.part_bytes)) share.inputs = layout->provenance().all_inputs;
+  if (const auto layout = archive::read_preamble(file)) share.inputs = layout->provenance().all_inputs;
 } catch (const std::system_error& error) {
   found.faults.push_back(fmt::format("{} cannot be read: {}", path.c_str(), error.what()));
   found.unknown.push_back(path);
@@ -142,15 +144,26 @@ void add_missing_files(const std::filesystem::path& folder, StoreFiles& found) {
                                          share.checkpoint.step, id.world, id.object, missing, folder.c_str()));
 }
 
+// A host without a disk compresses its parts, and one with a disk may hold them. The size of a part does not tell,
+// until its tail has been taken off.
 std::optional<archive::Layout> read_stored_part(const std::filesystem::path& path, Bytes* state) {
   const Fd file = archive::open_if_there(path);
   const std::optional<store::Trailer> trailer = file ? store::read_trailer(file) : std::nullopt;
-  std::optional<archive::Layout> layout =
-      trailer ? archive::read_layout(file, trailer->label.part_bytes) : std::nullopt;
+  std::optional<archive::Layout> layout = trailer ? archive::read_preamble(file) : std::nullopt;
   if (!trailer || !layout || !state) return layout;
+  const size_t start = layout->preamble().size();
+  if (trailer->label.part_bytes < start || !has_its_digests(file, *trailer)) return std::nullopt;
+  state->resize(trailer->label.part_bytes - start);
+  if (!archive::read_at(file, start, *state)) return std::nullopt;
+  ByteView stored = *state;
+  if (layout->has_tail()) checkpoint::split_tail(stored);
+  if (stored.size() < layout->state_bytes()) {
+    Bytes whole(layout->state_bytes());
+    checkpoint::expand_state(*layout, stored, whole, [] {});
+    state->swap(whole);
+  }
   state->resize(layout->state_bytes());
-  return has_its_digests(file, *trailer) && archive::read_at(file, layout->preamble().size(), *state) ? layout
-                                                                                                      : std::nullopt;
+  return layout;
 }
 
 }  // namespace

@@ -81,8 +81,7 @@ ByteView StateFunctions::save() {
   return tail_;
 }
 
-ByteView StateFunctions::split_from(ByteView& state) const {
-  if (pairs_.empty()) return {};
+ByteView split_tail(ByteView& state) {
   if (state.size() < sizeof(uint64_t)) fail_short_tail();
   const auto bytes = archive::ValueReader(state.last(sizeof(uint64_t))).get<uint64_t>();
   if (bytes > state.size()) fail_short_tail();

@@ -19,6 +19,9 @@ struct halyard_state_writer_s {
 
 namespace halyard::checkpoint {
 
+// Takes the tail off the end of a state that has one.
+ByteView split_tail(ByteView& state);
+
 class StateFunctions {
  public:
   // Each returns 0, or a number of the program's for its error.
@@ -36,7 +39,7 @@ class StateFunctions {
   ByteView save();
   ByteView latest() const { return tail_; }
   // Takes the tail off the end of a state that has been saved with these functions.
-  ByteView split_from(ByteView& state) const;
+  ByteView split_from(ByteView& state) const { return pairs_.empty() ? ByteView() : split_tail(state); }
   void restore(ByteView tail);
 
  private:
