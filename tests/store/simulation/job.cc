@@ -48,6 +48,7 @@ Host& Job::add_host(std::shared_ptr<FakeDisk> disk) {
                                               .words = digest(std::as_bytes(std::span(shape_.command))),
                                               .forces_resumption = shape_.forces_resumption},
                                        host.memory, host.disk.get());
+  if (shape_.hosts >= record::kLeastRingForRelief) host.store->note_load(false, 1024 * kMiB);
   host.report.most_guests = shape_.ranks;
   return host;
 }

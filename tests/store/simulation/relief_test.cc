@@ -18,6 +18,7 @@ class Relief : public testing::Test {
       job.hosts[host].store->note_load(true, free_bytes), job.hosts[host].wake_at = job.now();
     job.run_for(10ms);
   }
+  void leave_free(Host& host, uint64_t bytes) { host.store->note_load(false, bytes), host.wake_at = job.now(); }
   void settle() {
     ASSERT_TRUE(job.run_until([&] { return job.is_settled(); }));
   }
@@ -57,6 +58,40 @@ TEST_F(Relief, NobodyGetsItIfManyAskAndNoHostThatIsShortOfMemory) {
   for (int host = 0; host <= static_cast<int>(kHosts / 8); ++host) saturate({host});
   save();
   EXPECT_TRUE(relieved().empty());
+}
+
+// Hosts 5 to 7 would stand in for host 4. Host 7 has no part of its own by which it could judge the need.
+TEST_F(Relief, NoHostGetsItWhoseStandInIsShortOfMemory) {
+  leave_free(job.hosts[7], 8 * kPartBytes);
+  saturate({3, 4});
+  save();
+  EXPECT_THAT(relieved(), testing::ElementsAre(job.hosts[3].token));
+}
+
+TEST_F(Relief, ItEndsWithoutASaveOnceAStandInIsShortOfMemory) {
+  saturate({4, 70});
+  save();
+  Host& other = stand_in();
+  other.memory.is_full = true;
+  leave_free(other, 0);
+  job.run_for(100ms);
+  EXPECT_THAT(relieved(), testing::ElementsAre(job.hosts[70].token));
+  settle();
+  EXPECT_EQ(group.restore(job).found, Found::kPart);
+}
+
+TEST_F(Relief, ItEndsIfASmallSpareBecomesAStandIn) {
+  saturate({4});
+  save();
+  job.add_spare();
+  leave_free(job.hosts.back(), 8 * kPartBytes);
+  job.run_for(1s);
+  EXPECT_THAT(relieved(), testing::ElementsAre(job.hosts[4].token));
+  job.hosts[6].crash();
+  ASSERT_TRUE(job.run_until([&] { return job.world().incarnation == 1; }));
+  settle();
+  EXPECT_TRUE(relieved().empty());
+  EXPECT_EQ(group.restore(job).found, Found::kPart);
 }
 
 TEST_F(Relief, ItChangesOnlyOnceInSeveralSavesAndEndsWhenTheHostHasRecovered) {

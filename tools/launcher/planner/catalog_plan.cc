@@ -2,6 +2,7 @@
 #include <set>
 
 #include "launcher/planner/catalog_resume.h"
+#include "launcher/planner/relief_plan.h"
 #include "launcher/record/report.h"
 
 namespace halyard::launcher::record {
@@ -94,25 +95,6 @@ void plan_commit(const Record& record, const SpreadParts& sum, CatalogChanges& c
   if (!object.saved || object.saved->layout == kNoSerial || object.saved->checkpoint.members != sum.checkpoint.members)
     saved.ranks = as_rank_ranges(sum.ranks);
   changes.push_back({id.world, CatalogChange::Commit{std::move(saved), sum.is_first_step}});
-}
-
-// Just after a save, the stores have the most time for a new layout. If many hosts are busy, no few set the pace.
-void plan_relief(const Record& record, const StoreReports& reports, const Ring& ring, CatalogChanges& changes) {
-  constexpr size_t kHostsForEachRelieved = 8;
-  const auto is_save = [&](const CatalogChange& change) {
-    const auto* commit = std::get_if<CatalogChange::Commit>(&change.what);
-    return commit && may_commit(record, commit->saved.checkpoint.id);
-  };
-  if (record.catalog.saves_until_relief > 1 || std::ranges::none_of(changes, is_save)) return;
-  std::vector<Token> hosts;
-  for (const auto& [member, store] : reports)
-    if (store->wants_relief) hosts.push_back(member->applicant.contact.token);
-  if (hosts.size() > ring.size() / kHostsForEachRelieved || ring.size() < kLeastRingForRelief || record.has_tasks() ||
-      record.restarts == 0)
-    hosts.clear();
-  if (hosts == record.catalog.relieved) return;
-  changes.push_back({0, CatalogChange::Relieve{std::move(hosts)}});
-  for (const auto& [world, stored] : record.catalog.worlds) changes.push_back({world, CatalogChange::NewLayout{}});
 }
 
 void plan_what_ranks_have_chosen(const Record& record, const StoreReports& reports, CatalogChanges& changes) {

@@ -140,9 +140,19 @@ bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved)
                             record::Holder{context_.config.self, label.shard}) > 0;
 }
 
-uint64_t Holdings::whole_bytes() const {
+uint64_t Holdings::own_bytes() const {
+  std::map<CheckpointId, uint64_t> checkpoints, objects;
+  for (const auto& [id, held] : held_)
+    if (id.shard == kWhole) checkpoints[id.part.checkpoint] += held.blob->label().part_bytes;
+  uint64_t total = 0;
+  for (const auto& [id, bytes] : checkpoints)
+    if (uint64_t& most = objects[{id.world, id.object}]; bytes > most) total += bytes - std::exchange(most, bytes);
+  return total;
+}
+
+uint64_t Holdings::shard_bytes() const {
   uint64_t bytes = 0;
-  for (const auto& [id, held] : held_) bytes += id.shard == kWhole ? held.blob->label().part_bytes : 0;
+  for (const auto& [id, held] : held_) bytes += id.shard == kWhole ? 0 : held.blob->label().bytes(held.blob->blocks());
   return bytes;
 }
 

@@ -16,7 +16,9 @@ class Holdings {
 
   Memory& memory() const { return memory_; }
   bool has_disk() const { return disk_ != nullptr; }
-  uint64_t whole_bytes() const;  // of the parts that it has whole
+  // Of the parts that it has whole, in the largest checkpoint of each object.
+  uint64_t own_bytes() const;
+  uint64_t shard_bytes() const;  // that have arrived
 
   // Acts on a new version of the record.
   void review();

@@ -1,5 +1,6 @@
 #include "launcher/store/store.h"
 
+#include <bit>
 #include <cmath>
 
 #include "halyard/checkpoint.h"
@@ -53,6 +54,9 @@ bool was_lost_while_waiting(const record::Record& record, record::WorldId task, 
   // The loss of an outer loop has been told, and speaks for those inside it.
   return record.has_lost_host() && std::ranges::any_of(names_of(asked), was_seen) && !was_seen(asked.outer_object);
 }
+
+// Less by under an eighth.
+uint64_t roughly(uint64_t bytes) { return bytes - bytes % std::max<uint64_t>(std::bit_floor(bytes) / 8, 1); }
 
 bool is_valid(Shard shard) { return shard.data >= 1 && shard.data <= record::kMostDataShards; }
 
@@ -133,10 +137,10 @@ void Store::receive(Token from, Body& body) {
   std::visit(dispatch, body);
 }
 
-// A host may have to hold four hosts' shards, and the others are taken to have as much memory as this one.
+// The room on a disk is not known, so such a host takes no part in relief.
 void Store::note_load(bool is_saturated, uint64_t free_bytes) {
-  constexpr uint64_t kFreeBytesForEachOwn = 16;
-  wants_relief_ = is_saturated && !holdings_.has_disk() && holdings_.whole_bytes() <= free_bytes / kFreeBytesForEachOwn;
+  load_ = {.is_saturated = is_saturated,
+           .room_for_shards = holdings_.has_disk() ? 0 : roughly(free_bytes + holdings_.shard_bytes())};
 }
 
 void Store::serve(Request request, Time now) {
@@ -558,7 +562,8 @@ record::StoreReport Store::report() const {
   record::StoreReport report{.forces_resumption = context_.config.forces_resumption,
                              .spread = mover_.report(),
                              .losses = {losses_.begin(), losses_.end()}};
-  report.wants_relief = wants_relief_;
+  report.load = load_;
+  if (report.load) report.load->own_bytes = roughly(holdings_.own_bytes());
   mover_.add_complaints(report);
   holdings_.add_to(report);
   handover_.add_to(report);

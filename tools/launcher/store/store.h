@@ -112,7 +112,7 @@ class Store {
   std::deque<Waiting> waiting_;
   Time members_changed_at_ = kLongAgo;
   bool has_restored_ = false;
-  bool wants_relief_ = false;
+  std::optional<record::StoreReport::Load> load_;
   std::set<record::StoreReport::Loss> losses_;
   std::map<UseKey, Use> uses_;
   AskedObjects asked_;

@@ -167,10 +167,18 @@ struct StoreReport {
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
-  bool wants_relief = false;        // see kLeastRingForRelief
+
+  // Only in a ring of kLeastRingForRelief hosts. The sizes are rounded, so that they seldom change.
+  struct Load {
+    bool is_saturated = false;
+    uint64_t own_bytes = 0;        // of one checkpoint of each object
+    uint64_t room_for_shards = 0;  // in memory, with that which they take now
+    HALYARD_FIELDS(is_saturated, own_bytes, room_for_shards)
+  };
+  std::optional<Load> load;
   HALYARD_FIELDS(searching, search_error, has_old_files, least_run, forces_resumption, asked, findings, tenants,
                  open_runs, spread, moving, accepted, given_up, renamed, wishes, same_work, destroyed, losses, handover,
-                 released, drain_error, unresponsive, is_stuck, is_stalled, wants_relief)
+                 released, drain_error, unresponsive, is_stuck, is_stalled, load)
 };
 
 struct CatalogChange {

@@ -53,12 +53,10 @@ size_t owners_place(const Ring& ring, const StoreLayout& layout, Rank rank) {
   return place;
 }
 
-// It lies so near that a run of a third of the ring still has no more holders than may be lost.
 Token stand_in(const Ring& ring, const StoreLayout& layout, const std::vector<Holder>& holders, size_t place,
                size_t turn) {
-  constexpr size_t kFarthest = 3;
-  for (size_t tries = 0; tries < kFarthest; ++tries) {
-    const Token host = ring[(place + 1 + (turn + tries) % kFarthest) % ring.size()];
+  for (size_t tries = 0; tries < kFarthestStandIn; ++tries) {
+    const Token host = ring[(place + 1 + (turn + tries) % kFarthestStandIn) % ring.size()];
     if (host != kNoToken && !std::ranges::binary_search(layout.relieved, host) &&
         std::ranges::count(holders, host, &Holder::host) == 0)
       return host;

@@ -45,6 +45,8 @@ struct Heirs {
 // a host is *relieved*: hosts just after it in the ring hold the shards that it would. In a smaller ring that would
 // bring the holders too near each other.
 constexpr size_t kLeastRingForRelief = 128;
+// In places. So near, a run of a third of the ring still has no more holders than may be lost.
+constexpr size_t kFarthestStandIn = 3;
 
 struct StoreLayout {
   Serial ring = kNoSerial;
