@@ -12,7 +12,9 @@ class Unclaimed : public testing::Test {
     context_.record = record_;
     for (const record::ObjectId id : {1, 3, 2}) asked_.note(0, 0, id);
     for (const record::ObjectId id : {3, 2})
-      record_->catalog.worlds[0].objects[id].saved = {.checkpoint = {.step = id, .members = 4, .world_ranks = 4}};
+      record_->catalog.worlds[0].objects[id] = {
+          .state = record::StoredObject::State::kLive,
+          .saved = record::Saved{.checkpoint = {.step = id, .members = 4, .world_ranks = 4}}};
   }
   uint64_t step_passed_by(record::ObjectId id) const {
     const Checkpoint* passed = asked_.passed_by(context_, 0, 1, id);

@@ -19,8 +19,8 @@ const Checkpoint* AskedObjects::passed_by(const Context& context, record::WorldI
   const Checkpoint* last = nullptr;
   Asked of_last;
   for (const auto& [id, stored] : context.catalog().of(world).objects) {
-    if (stored.state != record::StoredObject::State::kLive || !stored.saved) continue;
-    const Checkpoint& saved = stored.saved->checkpoint;
+    if (stored.state != record::StoredObject::State::kLive) continue;
+    const Checkpoint& saved = stored.saved.value().checkpoint;
     const auto known = asked->second.find(id);
     if (std::cmp_equal(saved.members, saved.world_ranks) && known != asked->second.end() &&
         known->second.turn >= of_last.turn)

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/assert.h"
 #include "launcher/record/record.h"
 
 namespace halyard::launcher::record {
@@ -34,6 +35,23 @@ void drop_unused_layouts(Catalog& catalog, WorldId changed) {
         if (layout.ring == ring.first) return false;
     return true;
   });
+}
+
+// What the stores rely on as they look up a checkpoint's holders, and judge its age.
+bool is_coherent(const Catalog& catalog, WorldId world) {
+  const WorldCatalog& stored = catalog.of(world);
+  for (const auto& [serial, layout] : stored.layouts)
+    if (serial > catalog.last_serial || !catalog.rings.contains(layout.ring) ||
+        !std::ranges::is_sorted(layout.relieved))
+      return false;
+  for (const auto& [id, object] : stored.objects)
+    for (const std::optional<Saved>* each : {&object.saved, &object.before}) {
+      if (!*each) continue;
+      const Saved& saved = **each;
+      if (saved.checkpoint.id.world != world || saved.checkpoint.id.object != id) return false;
+      if (saved.layout != kNoSerial && !stored.layouts.contains(saved.layout)) return false;
+    }
+  return stored.forgotten.size() <= kMostForgotten;
 }
 
 // Beyond the names that are kept, an incarnation repeats work until it has destroyed as many objects as any before.
@@ -153,9 +171,7 @@ struct CatalogEditor {
 
   void operator()(const CatalogChange::Settle& change) const {
     if (const auto& open = catalog.object(world, change.object).open_run; !open || open->run != change.run) return;
-    StoredObject& object = catalog.worlds[world].objects[change.object];
-    object.settled.add_run(change.run);
-    object.open_run.reset();
+    catalog.worlds[world].objects[change.object].settle_open_run();
   }
 
   void operator()(const CatalogChange::BeginRun& change) const {
@@ -171,9 +187,7 @@ struct CatalogEditor {
         catalog.rings.rbegin()->first, seats_in(record, world, ring),
         record.has_tasks() ? record.tasks.ranks : record.ranks, heirs_in(record, ring), catalog.relieved};
     // Other hosts may succeed with a resumption that has failed.
-    for (auto& [id, object] : catalog.worlds[world].objects)
-      if (object.saved && object.failed && object.failed->stamp == object.saved->checkpoint.id.stamp)
-        object.failed.reset();
+    for (auto& [id, object] : catalog.worlds[world].objects) object.retry_resumption();
   }
 
   void operator()(const CatalogChange::Relieve& change) const {
@@ -194,10 +208,8 @@ struct CatalogEditor {
     WorldCatalog& stored = catalog.worlds[world];
     StoredObject& object = stored.objects[id.object];
     const bool repeats_step = change.is_first_step || (object.saved && object.saved->checkpoint.step == next.step);
-    object.course = course_of(stored, object, next);
-    object.commit_save(change.saved);
+    object.commit_save(change.saved, course_of(stored, object, next), catalog.object(world, next.outer).saved);
     if (catalog.saves_until_relief > 0) --catalog.saves_until_relief;
-    if (const auto& outer = catalog.object(world, next.outer).saved) object.outer_at_save = outer->checkpoint.id.stamp;
     if (!repeats_step && object.course != Course::kRepeated) record.note_progress(world);
     if (!repeats_step && object.course == Course::kResumed) record.worlds.at(world).unresumed = {};
     forget_what_is_left_behind(stored, static_cast<Incarnation>(id.stamp.incarnation));
@@ -208,7 +220,7 @@ struct CatalogEditor {
     const StoredObject& object = catalog.object(world, id.object);
     const bool is_resumption = object.saved && object.saved->checkpoint.id == id && object.saved->layout == kNoSerial;
     if (is_resumption ? !object.failed : may_commit(record, id))
-      catalog.worlds[world].objects[id.object].failed = change.failed;
+      catalog.worlds[world].objects[id.object].fail(change.failed);
   }
 
   void operator()(const CatalogChange::Forget& change) const {
@@ -264,6 +276,7 @@ std::vector<Holder> Catalog::holders(const Checkpoint& checkpoint, Serial layout
 void apply(Record& record, const CatalogChange& change) {
   std::visit(CatalogEditor{record, record.catalog, change.world}, change.what);
   drop_unused_layouts(record.catalog, change.world);
+  HALYARD_SLOW_ASSERT(is_coherent(record.catalog, change.world));
 }
 
 bool awaits_lost_disks(const Record& record, const StoredObject& object) {

@@ -2,16 +2,44 @@
 
 #include <fmt/format.h>
 
+#include <array>
+
 #include "base/assert.h"
 
 namespace halyard::launcher::record {
 
+std::optional<StoredObject::State> StoredObject::state_after(State state, Event event) {
+  using enum State;
+  constexpr std::optional<State> kNo;
+  // clang-format off
+  constexpr std::array<std::array<std::optional<State>, 7>, 6> kMoves{{
+      //                 kRevise  kAccept     kCommit  kRepair     kGoBack     kDestroy    kRetire
+      /* kFound     */ {{kFound,  kLive,      kLive,   kFound,     kFound,     kNo,        kNo}},
+      /* kCopying   */ {{kFound,  kLive,      kLive,   kCopying,   kCopying,   kNo,        kNo}},
+      /* kKeeping   */ {{kFound,  kLive,      kLive,   kKeeping,   kKeeping,   kNo,        kNo}},
+      /* kUnsaved   */ {{kFound,  kNo,        kLive,   kNo,        kNo,        kNo,        kNo}},
+      /* kLive      */ {{kNo,     kLive,      kLive,   kLive,      kLive,      kDestroyed, kUnsaved}},
+      /* kDestroyed */ {{kNo,     kDestroyed, kLive,   kDestroyed, kDestroyed, kDestroyed, kUnsaved}},
+  }};
+  // clang-format on
+  return kMoves.at(static_cast<size_t>(state)).at(static_cast<size_t>(event));
+}
+
+void StoredObject::follow(Event event) {
+  const std::optional<State> next = state_after(state, event);
+  HALYARD_ASSERT(next);
+  state = *next;
+}
+
 void StoredObject::check() const {
+  HALYARD_ASSERT(state == State::kFound || saved.has_value() == (state != State::kUnsaved));
+  HALYARD_ASSERT(on_disk.size() < 2 || on_disk[0] != on_disk[1]);
   HALYARD_ASSERT(on_disk.size() <= 2 && (on_disk.empty() || latest_on_disk()));
   HALYARD_ASSERT(!before || (saved && has_on_disk(before->checkpoint.id.stamp) &&
                              before->checkpoint.id.stamp.count < saved->checkpoint.id.stamp.count));
   HALYARD_ASSERT(!saved || !saved->on_disk || has_on_disk(saved->checkpoint.id.stamp));
-  HALYARD_ASSERT(state != State::kDestroyed || saved);
+  // Only what has yet to be spread has sources, and only what has been can be on this job's disks.
+  HALYARD_ASSERT(!saved || (saved->layout == kNoSerial ? !saved->on_disk : saved->sources.empty()));
 }
 
 const Saved* StoredObject::latest_on_disk() const {
@@ -44,17 +72,21 @@ bool StoredObject::has_gone_back() const {
 }
 
 void StoredObject::revise(const StoredObject& chosen) {
-  HALYARD_ASSERT(!is_accepted() && chosen.is_open());
+  HALYARD_ASSERT(chosen.is_open());
+  follow(Event::kRevise);
   *this = chosen;
   check();
 }
 
 void StoredObject::accept() {
-  HALYARD_ASSERT(saved);
-  state = std::max(state, State::kLive);
+  follow(Event::kAccept);
+  check();
 }
 
-void StoredObject::commit_save(const Saved& next) {
+void StoredObject::commit_save(const Saved& next, Course its_course, const std::optional<Saved>& outer) {
+  HALYARD_ASSERT(!saved || saved->checkpoint.id.stamp < next.checkpoint.id.stamp);
+  follow(Event::kCommit);
+  course = its_course;
   std::optional<Saved> last = std::exchange(saved, next);
   if (last && next.ranks.empty()) saved->ranks = last->ranks;
   if (last && !is_ancestor(last->checkpoint.label, next.checkpoint.label)) {
@@ -66,7 +98,7 @@ void StoredObject::commit_save(const Saved& next) {
   } else if (last && has_on_disk(last->checkpoint.id.stamp)) {
     before = std::move(last);
   }
-  state = State::kLive;
+  if (outer) outer_at_save = outer->checkpoint.id.stamp;
   choice.requester.reset();
   choice.is_of_other_command = false;
   note_files();
@@ -75,6 +107,7 @@ void StoredObject::commit_save(const Saved& next) {
 // The ranks are still to hear why they have not got the best checkpoint.
 void StoredObject::commit_repair(const Saved& repaired, uint64_t run) {
   HALYARD_ASSERT(saved && saved->checkpoint.id == repaired.checkpoint.id);
+  follow(Event::kRepair);
   const Saved last = *std::exchange(saved, repaired);
   if (repaired.ranks.empty()) saved->ranks = last.ranks;
   if (!last.remark.empty() && (repaired.checkpoint.id.stamp.run != run || has_gone_back())) saved->remark = last.remark;
@@ -90,6 +123,7 @@ void StoredObject::note_files() {
 }
 
 void StoredObject::go_back() {
+  follow(Event::kGoBack);
   const Checkpoint latest = saved.value().checkpoint;
   if (is_last_resort()) {
     saved->sources.clear();
@@ -107,13 +141,28 @@ void StoredObject::go_back() {
 }
 
 void StoredObject::destroy() {
-  HALYARD_ASSERT(is_accepted());
-  state = State::kDestroyed;
+  follow(Event::kDestroy);
+  check();
 }
 
 void StoredObject::retire() {
-  HALYARD_ASSERT(is_accepted());
-  *this = {.choice = {.leftovers = on_disk}};
+  follow(Event::kRetire);
+  *this = {.state = state, .choice = {.leftovers = on_disk}};
+  check();
+}
+
+void StoredObject::fail(const FailedSave& save) {
+  HALYARD_ASSERT(!failed || failed->stamp < save.stamp);
+  failed = save;
+}
+
+void StoredObject::retry_resumption() {
+  if (saved && failed && failed->stamp == saved->checkpoint.id.stamp) failed.reset();
+}
+
+void StoredObject::settle_open_run() {
+  settled.add_run(open_run.value().run);
+  open_run.reset();
 }
 
 }  // namespace halyard::launcher::record

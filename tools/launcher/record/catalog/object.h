@@ -71,18 +71,27 @@ struct OpenRun {
 };
 
 struct StoredObject {
-  // What the job may do with the files. Each state allows all that the one before does.
-  //
-  //   kFound <-> kCopying <-> kKeeping    the planner revises its choice
-  //   any of those -> kLive               the ranks accept the checkpoint, or commit one of their own
-  //   kLive <-> kDestroyed                they destroy the object; a later incarnation commits again
+  // What the job may do with the files. Each state allows all that the one before does. `state_after` has the moves.
   enum class State : uint8_t {
     kFound,    // an earlier job's files have only been seen
     kCopying,  // the ranks have asked for them, so they are spread over this job's holders; those that were found stay
     kKeeping,  // they are this job's work, and disks have gone or are going, so the copies outlast the job
+    kUnsaved,  // it has no checkpoint, and none is being chosen
     kLive,     // the job goes on from `saved`, whose ancestors go
     kDestroyed,  // its files are for a later job
   };
+  enum class Event : uint8_t {
+    kRevise,   // the planner chooses among earlier jobs' files, and says which of the first three states follows
+    kAccept,   // the ranks go on from its choice
+    kCommit,   // they have saved
+    kRepair,   // `saved` has other holders
+    kGoBack,   // it cannot be read
+    kDestroy,  // the ranks have done with the object
+    kRetire,   // its work has gone on under another name
+  };
+  // Nothing if the event cannot come in that state.
+  static std::optional<State> state_after(State state, Event event);
+
   // Whether a save is progress.
   enum class Course : uint8_t {
     kFresh,     // its work began in the incarnation that has saved it
@@ -90,7 +99,7 @@ struct StoredObject {
     kRepeated,  // an earlier one had destroyed the object
   };
 
-  State state = State::kLive;
+  State state = State::kUnsaved;
   Course course = Course::kFresh;
   std::optional<Saved> saved;
   std::optional<Saved> before;       // its nearest ancestor on the disks, to which the job can go back
@@ -103,17 +112,21 @@ struct StoredObject {
   Choice choice;
   HALYARD_FIELDS(state, course, saved, before, failed, on_disk, abandoned, settled, open_run, outer_at_save, choice)
 
-  // The events.
+  // Once it is in the catalog, only these change it.
   void revise(const StoredObject& chosen);
   void accept();
-  void commit_save(const Saved& next);
+  void commit_save(const Saved& next, Course its_course, const std::optional<Saved>& outer);
   void commit_repair(const Saved& repaired, uint64_t run);
   void go_back();
   void destroy();
   void retire();
+  // These leave the state as it is.
+  void fail(const FailedSave& save);
+  void retry_resumption();
+  void settle_open_run();
 
-  bool is_open() const { return state < State::kLive; }
-  bool is_accepted() const { return saved && !is_open(); }
+  bool is_open() const { return state < State::kUnsaved; }
+  bool is_accepted() const { return saved && state >= State::kLive; }
   bool is_destroyed() const { return state == State::kDestroyed; }
   bool awaits_requester() const { return is_open() && !choice.requester; }
   // A restart has gone back to an earlier job's checkpoint, which has yet to be checked.
@@ -134,6 +147,7 @@ struct StoredObject {
   bool has_gone_back() const;
 
  private:
+  void follow(Event event);
   void note_files();
   void check() const;
 };
