@@ -68,11 +68,13 @@ uint64_t History::highest_choice() const {
   return choice;
 }
 
-const Held* History::best(const Wish& wish, const std::optional<Rival>& rival) const {
-  const bool wants_copy = rival && !rival->is_whole && has_copy_of(rival->label);
-  auto first = rival && !wants_copy ? std::optional(rival->label) : std::nullopt;
+const Held* History::best(const Wish& wish, const Rival& rival) const {
+  const bool wants_copy = rival.label && !rival.is_whole && has_copy_of(*rival.label);
+  std::optional<Label> first;
+  if (!wants_copy) first = rival.label;
   Selection known(held_, first, [](const Held& each) { return each.standing == kUsable || each.standing == kDamaged; });
   if (noted_choice_) known.labels.push_back(*noted_choice_);
+  known.labels.insert(known.labels.end(), rival.committed.begin(), rival.committed.end());
   if (first && is_rejected(*first, known.labels, wish)) first.reset();
   const auto is_wanted = [&](const Held& each) {
     return each.standing == kUsable && !is_rejected(*each.label, known.labels, wish);

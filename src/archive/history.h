@@ -20,10 +20,11 @@ struct Held {
   std::optional<Label> label;  // a damaged one may have none, and is then never removed
 };
 
-// A checkpoint that the hosts have, or have had.
+// What the hosts have to set against a directory's checkpoints.
 struct Rival {
-  Label label;
-  bool is_whole = true;  // it is then preferred to a copy of it
+  std::optional<Label> label;      // of the one that they have, or have had
+  bool is_whole = true;            // it is then preferred to a copy of it
+  std::vector<Label> committed{};  // all that they know of, which may show a choice that the directory lacks
 };
 
 class History {
@@ -42,7 +43,7 @@ class History {
   uint64_t highest_choice() const;
 
   // The usable one that the rule prefers, unless it prefers the rival.
-  const Held* best(const Wish& wish, const std::optional<Rival>& rival = std::nullopt) const;
+  const Held* best(const Wish& wish, const Rival& rival = {}) const;
   const Held* best_if_nothing_were_rejected(const Wish& wish) const;
   bool has_copy_of(const Label& label) const;
   // The best damaged one that would have been taken in place of `chosen`, or may have been.

@@ -31,7 +31,8 @@ class Resumer {
  private:
   void take_offer(const Offer& offer);
   bool find();
-  bool read_directory(const std::optional<Rival>& rival);
+  bool read_directory(const Rival& rival);
+  std::vector<Label> known_to_hosts() const;
   std::vector<Label> committed() const;
   std::string describe_rejection(const Label& left) const;
   void refuse_if_rejected(const Label& chosen) const;
@@ -49,8 +50,8 @@ class Resumer {
   Resumption result_;
 };
 
-bool Resumer::read_directory(const std::optional<Rival>& rival) {
-  if (rival ? !history_.best(wish_, rival) : history_.held().empty()) return false;
+bool Resumer::read_directory(const Rival& rival) {
+  if (rival.label ? !history_.best(wish_, rival) : history_.held().empty()) return false;
   result_.label = places_.read_directory(rival);
   return result_.is_from_directory = result_.label.has_value();
 }
@@ -66,8 +67,8 @@ bool Resumer::find() {
   take_offer(places_.offer);
   // The hosts need not be waited for, if the directory has as much as they have lost.
   if (offer_.kind == Offer::Kind::kLost && !quest_.directory.empty()) {
-    if (offer_.label ? read_directory(Rival{*offer_.label, false})
-                     : history_.highest_count() >= offer_.count && read_directory(std::nullopt))
+    if (offer_.label ? read_directory({offer_.label, false, known_to_hosts()})
+                     : history_.highest_count() >= offer_.count && read_directory({.committed = known_to_hosts()}))
       return true;
     const std::optional<Offer> late = places_.await_hosts();
     if (!late) return false;
@@ -75,9 +76,21 @@ bool Resumer::find() {
   }
   const bool is_whole = offer_.kind == Offer::Kind::kWhole;
   HALYARD_ASSERT(!is_whole || offer_.label);
-  if (!read_directory(is_whole ? std::optional(Rival{*offer_.label}) : std::nullopt) && is_whole)
+  Rival rival{.committed = known_to_hosts()};
+  if (is_whole) rival.label = offer_.label;
+  if (read_directory(rival)) return true;
+  if (is_whole)
     result_.label = offer_.label;
+  else if (history_.best(wish_))
+    read_directory({});  // only the hosts know it to be rejected; if it is whole, the job is refused for it
   return true;
+}
+
+std::vector<Label> Resumer::known_to_hosts() const {
+  std::vector<Label> labels;
+  for (const std::optional<Label>& each : {offer_.label, offer_.passed_over})
+    if (each) labels.push_back(*each);
+  return labels;
 }
 
 // The labels of this command's checkpoints in both places, whole or not.
@@ -86,8 +99,8 @@ std::vector<Label> Resumer::committed() const {
   for (const Held& each : history_.held())
     if (each.label && (each.standing == Held::Standing::kUsable || each.standing == Held::Standing::kDamaged))
       labels.push_back(*each.label);
-  for (const std::optional<Label>& each : {offer_.label, offer_.passed_over, history_.noted_choice()})
-    if (each) labels.push_back(*each);
+  std::ranges::move(known_to_hosts(), std::back_inserter(labels));
+  if (const std::optional<Label>& noted = history_.noted_choice()) labels.push_back(*noted);
   return labels;
 }
 
@@ -98,7 +111,7 @@ std::string Resumer::describe_rejection(const Label& left) const {
       quest_.name, left.step);
 }
 
-// Each place leaves out what it knows to be rejected, but the choice may be known only in the other.
+// The hosts leave out what they know to be rejected, but the choice may be known only in the directory.
 void Resumer::refuse_if_rejected(const Label& chosen) const {
   if (is_rejected(chosen, committed(), wish_)) throw Error(HALYARD_MISMATCH, describe_rejection(chosen));
 }

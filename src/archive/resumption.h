@@ -36,7 +36,7 @@ struct Places {
   // Asks again, and waits for the hosts. It returns nothing after an error.
   FunctionRef<std::optional<Offer>()> await_hosts;
   // As SharedDirectory::restore.
-  FunctionRef<std::optional<Label>(const std::optional<Rival>&)> read_directory;
+  FunctionRef<std::optional<Label>(const Rival&)> read_directory;
 };
 
 struct Resumption {

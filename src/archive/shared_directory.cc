@@ -54,7 +54,7 @@ class SharedDirectory::Protocol {
   void accept() const;
   Ownership ownership() const { return {options_, held_since_}; }
   const History& history() const { return history_; }
-  std::optional<Label> restore(ByteSpan state, const Wish& wish, const std::optional<Rival>& rival);
+  std::optional<Label> restore(ByteSpan state, const Wish& wish, const Rival& rival);
   bool has_recut() const { return has_recut_; }
   const GapValues& gaps() const { return gaps_; }
   const Layout& restored_layout() const { return restored_layout_; }
@@ -312,10 +312,9 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
       gaps_);
 }
 
-std::optional<Label> SharedDirectory::Protocol::restore(ByteSpan state, const Wish& wish,
-                                                        const std::optional<Rival>& rival) {
+std::optional<Label> SharedDirectory::Protocol::restore(ByteSpan state, const Wish& wish, const Rival& rival) {
   HALYARD_ASSERT(state.size() == options_.layout.state_bytes());
-  if (!rival && !history_.held().empty() && history_.held().front().standing == Held::Standing::kIntruders)
+  if (!rival.label && !history_.held().empty() && history_.held().front().standing == Held::Standing::kIntruders)
     rounds_.run([] {}, [&]() -> Bytes { yield_to_intruder(); });
   while (const Held* best = history_.best(wish, rival)) {
     const CheckpointId id = best->id;
@@ -489,7 +488,7 @@ SharedDirectory::SharedDirectory(Options options, Team& team)
 SharedDirectory::~SharedDirectory() = default;
 
 const History& SharedDirectory::history() const { return protocol_->history(); }
-std::optional<Label> SharedDirectory::restore(ByteSpan state, const Wish& wish, const std::optional<Rival>& rival) {
+std::optional<Label> SharedDirectory::restore(ByteSpan state, const Wish& wish, const Rival& rival) {
   return protocol_->restore(state, wish, rival);
 }
 bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }

@@ -74,7 +74,7 @@ class SharedDirectory {
   // the rival is better. Those that prove damaged are noted in the history. It throws HALYARD_NO_RESOURCES if a file
   // cannot be read, or if there is no rival and an intruder has saved last. Unless it returns a label, `state` holds
   // anything.
-  std::optional<Label> restore(ByteSpan state, const Wish& wish, const std::optional<Rival>& rival = std::nullopt);
+  std::optional<Label> restore(ByteSpan state, const Wish& wish, const Rival& rival = {});
   // Whether that state has been cut anew, and so has gaps. See recut.h.
   bool has_recut() const;
   const GapValues& gaps() const;

@@ -109,7 +109,7 @@ void Storage::find(Loaded& loaded) {
     patience_ = waits_in_full ? 0s : cost;
     return agree_on_memory(loaded, waits_in_full) ? std::optional(offer_of(loaded)) : std::nullopt;
   };
-  const auto read = [&](const std::optional<archive::Rival>& rival) { return read_directory(loaded, rival); };
+  const auto read = [&](const archive::Rival& rival) { return read_directory(loaded, rival); };
   const archive::SharedDirectory* files = directory_.files();
   const archive::Quest quest{wish_,
                              options_.full_name(),
@@ -152,7 +152,7 @@ uint64_t Storage::measure_step(uint64_t distance) const {
 }
 
 // Collective. Unless it returns a label, `loaded` is as it was.
-std::optional<archive::Label> Storage::read_directory(Loaded& loaded, const std::optional<archive::Rival>& rival) {
+std::optional<archive::Label> Storage::read_directory(Loaded& loaded, const archive::Rival& rival) {
   ByteSpan state;
   if (const std::optional<Error> error = error_of([&] { state = snapshots_.spare().room(); })) session_.fail(*error);
   session_.check();

@@ -126,7 +126,7 @@ class Storage {
   void recut_from_store(Loaded& loaded);
   void use_directory(DirectoryThread::Call call);
   void open_directory(bool was_used, bool has_state);
-  std::optional<archive::Label> read_directory(Loaded& loaded, const std::optional<archive::Rival>& rival);
+  std::optional<archive::Label> read_directory(Loaded& loaded, const archive::Rival& rival);
   void go_on_from(const archive::Resumption& resumption, Loaded& loaded);
   bool leaves_claim_with_launcher() const;
   // The answer is all zeros if none comes.

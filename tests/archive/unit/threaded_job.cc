@@ -115,7 +115,7 @@ std::string ThreadedJob::restore() {
   return at_every_member([&](Member& member) {
     Bytes state(options.layout.state_bytes());
     const auto no_hosts = [] { return std::optional<Offer>(); };
-    const auto read = [&](const std::optional<Rival>& rival) { return member.directory->restore(state, wish, rival); };
+    const auto read = [&](const Rival& rival) { return member.directory->restore(state, wish, rival); };
     const Resumption found = resume(quest, {{}, &member.directory->history(), no_hosts, read}).value();
     const std::optional<Label>& label = found.label;
     EXPECT_TRUE(!label || state == state_at(label->step, member.index));

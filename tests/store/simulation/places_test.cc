@@ -2,6 +2,7 @@
 // come restarts, kills, damage, backups that are put back, and users who choose an older step.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <gmock/gmock.h>
 
 #include <filesystem>
 #include <fstream>
@@ -205,6 +206,8 @@ class Places {
           archive::resume(quest, {offer, files_ ? &files_->history() : nullptr, await_hosts, read_directory}).value();
     } catch (const Error& error) {
       story_ += fmt::format("  is refused: {}\n", error.what());
+      EXPECT_EQ(error.status(), HALYARD_MISMATCH);
+      EXPECT_THAT(error.what(), testing::HasSubstr("that --resume-step has chosen is missing or damaged"));
       return judge_refusal(), false;
     }
 
@@ -422,6 +425,10 @@ TEST(Places, TheBestCheckpointIsChosenAndNoneThatIsWantedIsRemoved) {
 
 TEST(Places, ADamagedChoiceDoesNotGiveWay) {
   for (const uint64_t seed : {205, 403}) Places(seed).live();
+}
+
+TEST(Places, AChoiceThatOnlyTheDisksKnowOfLeavesItsAncestorToBeTaken) {
+  for (const bool loses_files : {false, true}) Places(354, loses_files).live();
 }
 
 TEST(Places, AChoiceOutlastsAllItsCheckpoints) {
