@@ -141,10 +141,13 @@ void Job::deliver(const Packet& packet) {
     return;
   }
   if (packet.channel == Channel::kRecord) to.bytes_received += packet.message.size();
-  if (packet.channel == Channel::kRecord)
+  if (packet.channel == Channel::kRecord) {
     to.node->handle(packet.from, packet.message, now_);
-  else if (!to.store_is_deaf)
-    to.store->handle(packet.from, unbundle(packet.message).at(0), now_);
+  } else if (!to.store_is_deaf) {
+    std::vector<Body> bodies = unbundle(packet.message);
+    ASSERT_EQ(bodies.size(), 1U);
+    to.store->handle(packet.from, std::move(bodies[0]), now_);
+  }
   run_launcher(to);
 }
 
