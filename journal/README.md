@@ -233,5 +233,4 @@ describe the old one, which commit d20d084 has.
 | [solver-timing](trials/solver-timing.patch), [stencil-variants](trials/stencil-variants.patch) | [seismic-kernel](seismic-kernel.md) | Yes |
 | [deputy-spreads](trials/deputy-spreads.patch), [save-ways](trials/save-ways.patch), [save-traffic](trials/save-traffic.patch) | [save-at-size](save-at-size.md) | No: they are for later code |
 | [work-in-the-wait](trials/work-in-the-wait.patch), [slow-step-switches](trials/slow-step-switches.patch) | [strips-as-they-come](strips-as-they-come.md), [packets-in-a-slow-step](packets-in-a-slow-step.md) | No: they are for later code |
-| [fewer-copies-in-a-save](trials/fewer-copies-in-a-save.patch), which won and has yet to be applied | [large-saves](large-saves.md#the-state-of-the-patch) | No: it is for later code |
 | [three-axes](trials/three-axes.patch) | [save-cost](save-cost.md) | Yes |

@@ -90,7 +90,7 @@ A rank with many cores could code its columns in several threads. Neither was tr
 ## On a quiet machine
 
 All the above was timed beside other work. These runs had eight cores of an otherwise idle virtual machine, a Zen 3 with AVX2, whose host has other tenants. Each series had a fresh machine.
-**[The patch](trials/fewer-copies-in-a-save.patch) is not in the product yet:** it came after the last whole run of the tests. There were four runs of each build in turn, with three saves in each. The table has medians and ranges.
+*The patch* has the [changes to copies and pieces](#what-each-change-gains), and is now in the product. There were four runs of each build in turn, with three saves in each. The table has medians and ranges.
 
 | 1 GiB on each of six hosts | Without the patch | With it | Target | The hardware |
 |---|---|---|--:|---|
@@ -144,7 +144,7 @@ The disk takes one burst at 4.7 GB/s and then 0.53 GB/s, at which those 15 GB ne
 So a save takes 1.0 to 1.2 times the time of the slow disk, and 2.3 times that of the burst, where the aim is 1.3. This disk varies too much to say more. Direct writes gained nothing.
 
 **Compressing is what would pay,** and it lengthens the pause from 0.08 to 0.36 s. The trial only dropped `has_disk` from the condition for `compresses_` in `storage.cc`, and restored nothing.
-It is not in the patch, since `halyard checkpoint export` and the listing of inputs go by `read_layout`, which refuses a compressed part. They would need `expand_state`, and the tests of disks a field that compresses.
+`halyard checkpoint export` [now reads such parts](bugs/export-of-a-compressed-part.md). It is still off, since a job on other ranks would expand each old part whole, where it now reads windows, and no test of disks has a field that compresses.
 
 ### What stops each miss
 
@@ -153,12 +153,27 @@ It is not in the patch, since `halyard checkpoint export` and the listing of inp
 - **A killed rank.** The new ranks start after 0.3 to 0.4 s here, and not 0.8. Restoring takes 0.8 to 0.9 s, of which 0.75 is decoding on one core. Threads would need each column's offset in the stored part, and six ranks on eight cores would gain little.
 - **Rebuilding.** The spare takes every byte on one thread, decrypts it and puts it into fresh pages, while the ranks run. We have not separated these. Blocks that are fetched still have all their copies, and come in short messages.
 
-### The state of the patch
+### The patch, once applied
 
-It changes no stored format, no message's bytes and no setting, so the manual and the changelog hold as they are. A `Piece` now points into its message, which `unbundle` makes it keep. So the simulator delivers through `unbundle`, as the launcher does.
+It changes no stored format, no message's bytes and no setting. A `Piece` points into its message, which `unbundle` makes it keep. So the simulator delivers through `unbundle`, as the launcher does. That alone would have ignored a second body, so it also asserts that there is one.
 
-- **Passed, once, with GCC:** `store`, `store_simulation`, `archive`, `mesh` and all their `NAME.*`, `seal`, `path`, `spares.Waves`, `spares.GoingBack`, five of the fuzzers, and clang-tidy. So did 63 of the 87 `checkpoint.*`, until our time ran out. Five of the store's cases ran under Valgrind.
-- **New tests:** `Bundles.APieceIsMadeInItsMessageAndKeepsIt` and `Damage.ALargeShardGoesInLongPiecesWhichMayBeLostOrDamaged`. Each passed 20 times, and fails without its change.
-- **Not run:** all other tests, the sanitizers, the other toolchains, a real network, and the check of the promises.
+The commits just before and after it ran in turn on a fresh machine, three times each, with three saves in each run.
 
-Apply it with `git am`, and then take out what this page, [the list of trials](README.md) and [what is left](what-is-left.md) say of its waiting.
+| Medians and ranges of nine saves | Before | After |
+|---|---|---|
+| Until it is saved, s | 3.6 (3.2 to 4.5) | 3.3 (2.7 to 3.8) |
+| The third saves alone | 4.5, 3.6, 3.2 | 3.8, 3.3, 3.3 |
+| Launchers' s for each GB | 1.77 (1.60 to 2.28) | 1.54 (1.19 to 1.74) |
+| With the pause | 2.50 (2.31 to 3.02) | 2.22 (1.89 to 2.44) |
+
+So it takes 13% off the launchers' time, and not a fifth. The gain until it is saved is within the noise.
+
+**Do long pieces harm a poor link?** The window bounds what is in flight, and is as it was, so no queue grows. Three hosts in namespaces saved 33 MiB each as copies, which is enough for pieces of 1 MiB. These are six saves in three jobs of each build.
+
+| Until it is saved, s | Before | After |
+|---|---|---|
+| 80 Mbit/s, with queues of 60 packets that lose heartbeats too | 7.6 to 7.7 | 7.6 to 7.7 |
+| One host at 30 Mbit/s, with a queue of 0.5 s | 20.9 to 27.5 | 20.5 to 28.8 |
+| 2% of the packets lost, as the kernel has joined them | 0.39 to 0.87 | 0.28 to 0.71 |
+
+No job restarted or warned, and the slow links carried no more bytes. No real network has carried them, and these ranks did not step meanwhile.

@@ -84,7 +84,7 @@ A host asks for relief when under 30% of its time is idle. Three to fourteen did
 Each step is only one or two standard errors, and smaller than the 30% and 40% that we had calculated. The first and third rows differ by three in the time.
 We had expected most of the neighbour, since the slow host then sends 3.8 MB in one message. But the second hop delays the commit by a quarter of a second, and the cost did not fall. We did not find out why.
 
-The relieved hosts are part of the layout, so every rule about holders is as it was. The list changes just after a commit, and at most once in four saves. Nobody is relieved if more than an eighth ask, as where ranks spin.
+The relieved hosts are part of the layout, so every rule about holders is as it was. The list changes just after a commit, and at most once in four saves. Nobody is relieved if more than an eighth ask, as where ranks spin, or [without room at its stand-ins](bugs/relief-without-room.md).
 
 A second job, which still had the neighbours, lost two hosts in 95 s and gave the first one's checksums. Both losses came late in an interval, so only 79% of its time was useful.
 

@@ -17,13 +17,10 @@ A saving that was made by default, of an inner loop's first state, [broke a rele
 The README lists them. Most are undeclared files that steps change in ways that the library does not see. The next are with gfortran 15 and Open MPI 5, which CI does not run.
 No outside user has tried `--balance` since its policy changed, nor the archive, nor these last fixes.
 
-From reading only: `halyard checkpoint export` may call a compressed part on a disk missing or damaged, where only some hosts have disks.
-
 ## Patches that have not been through CI
 
 | Patch | What it does | Before it is applied |
 |---|---|---|
-| [fewer-copies-in-a-save](large-saves.md) | A tenth to a fifth less processor time for a large save | Its larger pieces have not met a real network. |
 | [same-blocks-other-shares](same-blocks-other-shares.md) | Gives slow hosts fewer ranks, and changes no bit | It gained nothing on 64 machines, so it should not be the default. |
 
 ## The step
@@ -37,10 +34,10 @@ From reading only: `halyard checkpoint export` may call a compressed part on a d
 
 - **A save costs 0.14 s on 128 machines, and 0.9 s with 64 MiB on each rank.** [88% useful needs 0.08 s, and 80% with 64 MiB needs 0.4 s](save-at-size.md#what-stands-in-the-way).
 - [3,920 ranks have run](where-the-time-goes.md), and that page says what stands in the way. That run predates the three-axis coder and the slow step's packets, and its checksum was compared only through the first two faults. Nothing has run with fifty real hosts lost.
-- [Large saves](large-saves.md#on-a-quiet-machine): **apply [the patch that takes a fifth off the launchers' time](trials/fewer-copies-in-a-save.patch), and run all tests.** A GiB is then saved in 3.2 s, where the aim is 2. Saves to disks are not compressed, which would halve them.
+- [Large saves](large-saves.md#on-a-quiet-machine): a GiB is saved in 3.3 s, where the aim is 2. Saves to disks are not compressed, which would halve them.
 - [Rebuilding](waves.md) 1 GiB takes 2.1 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
 - The model of 10,000 hosts leaves out processor time and the table of endpoints.
-- `WorldPart` and `Shutdown` still read the clock, and `StoredObject` is no state machine.
+- `WorldPart` and `Shutdown` still read the clock.
 
 ## Other shapes
 
@@ -50,8 +47,6 @@ From reading only: `halyard checkpoint export` may call a compressed part on a d
 ## Checkpoints
 
 - The store simulator's `Life` seed 203000063 [keeps a partial save](who-owns-a-file.md#what-is-left) that it cannot prove unfinished. That costs only room.
-- `Places` seed 354 is [refused beside a whole ancestor](bugs/damaged-choice-gave-way.md).
-- A saturated host is relieved of its shards by its own free memory, and its stand-in's is not asked. No test has hosts of unequal memory.
 
 ## Tests that are weaker, or cover less
 

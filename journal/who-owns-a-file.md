@@ -92,8 +92,15 @@ A report names the open runs that it answers for, or a stale one could count a d
 
 - Seed 203000063 of `Life`, one of 764 more, keeps a partial save for good. One of three holders was lost, and it was a keeper, while another keeper held no shards. So most keepers were here, but the receipts name only one of them.
   Counting the other is no proof, since a keeper that holds nothing writes no intent of a later layout.
+  It and the lost keeper could have committed that save on other disks, and these would look the same. Removing only these disks' files would be safe. But a settled save goes from any disk that comes later, so that needs a second rule of removal, which was not built.
 - A task's further step on a late spare only draws a warning.
 - An inner object's files stay if they were upgraded from format 3, or if the loop directly around it never saves.
+
+## The states, as a table
+
+`StoredObject::state_after` has each move of six states by seven events, and any other stops the launcher. An object with no checkpoint used to be "live", and is now *unsaved*, so a live one always has a checkpoint.
+The catalog's editor no longer writes an object's fields. After each event the object asserts that its state, its checkpoints and their sources agree. Test builds also assert after each change that every checkpoint's layout and ring exist.
+The planner still fills in the fields of a choice before it proposes it. One type for each state was not built: most fields outlast several states, so each reader would need a visitor.
 
 ## Format 5
 

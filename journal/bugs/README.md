@@ -209,6 +209,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [The examples misread or replaced unusual SEG-Y files](unusual-segy-files.md)
 - [A rehearsal passed though its own restart had printed a wrong result](rehearsal-passes-a-changed-result.md)
 - [An export gave another time level](export-of-another-level.md)
+- [An export gave wrong values from a compressed part](export-of-a-compressed-part.md)
+- [A saturated host's shards went to hosts that had no room for them](relief-without-room.md)
 - [The upgrade corrupted format 1 if a pointer came before a grid, and could not be repeated](upgrade-with-a-pointer-before-a-grid.md)
 - [Replacing a file lost its mode, its name at a power cut, or room on the disk](replacing-a-file.md)
 - [A program that trapped underflow died in the library](underflow-in-the-library.md)

@@ -26,5 +26,5 @@ A rejected branch is not removed as abandoned until the chosen one is whole.
 
 **What has no fix.** A place from which the note has been deleted too looks as it did before the choice.
 
-**Left.** A review found that the simulator's judge allowed a refusal beside a whole ancestor, and it no longer does. Of about 1,750 further runs one then failed, `Places` 354: the directory's best checkpoint is rejected by a choice that only the disks know of,
-and the job is refused, where it could have taken the choice's ancestor from the disks. Nothing is lost, and the message gives the cure.
+**A choice that only the hosts know of.** A review found that the simulator's judge allowed a refusal beside a whole ancestor. Once it did not, `Places` 354 failed: the directory gave its best checkpoint, which a choice on the disks had rejected, and the job was refused.
+The directory is now told what the hosts know (`Rival::committed`), and leaves such checkpoints out. If nothing else is whole, the job is refused as before. The judge also took any error for that refusal, and now demands its status and its words.
