@@ -46,6 +46,20 @@ TEST(FailedStarts, TheLastRestartIsMadeElsewhereThoughNoSpareIsFree) {
   EXPECT_TRUE(leader.record.ending);
 }
 
+TEST(FailedStarts, ALocalFileHoldsItsRankUntilTheLastRestartOrTheFifthStart) {
+  for (const HostIndex spares : {0U, 1U})
+    for (const auto& [restarts, failures] : {std::pair(3U, 3), std::pair(100U, 6)}) {
+      Leader leader(3, spares, restarts);
+      for (int failure = 0; failure < failures; ++failure) {
+        EXPECT_EQ(host_of(leader, 2), 3U);
+        leader.report(3).worlds.at(0).keeps_local_file = true;
+        fail_rank(leader, 2);
+      }
+      EXPECT_NE(host_of(leader, 2), 3U);
+      EXPECT_FALSE(leader.record.ending);
+    }
+}
+
 TEST(FailedStarts, ARankThatFailsAnywhereDoesNotCrowdTheJobOntoOneHost) {
   Leader leader(5, 0, 100);
   for (int failure = 0; failure < 40; ++failure) {

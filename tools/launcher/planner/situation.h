@@ -50,12 +50,14 @@ struct Situation {
     return nullptr;
   }
 
-  // Its ranks could not go on anywhere else, so they are moved only for a drain or a notice.
+  // A move would put a file in doubt, so its ranks go only for a drain or a notice, or if they cannot start there.
   bool is_pinned(Token host) const {
     const Observation* seen = survey.of(host);
     return seen && std::ranges::any_of(seen->report.worlds, &WorldReport::keeps_local_file);
   }
-  bool avoids(const Member& member) const { return (member.shunned || member.sick) && !is_pinned(member.token()); }
+  bool avoids(const Member& member) const {
+    return (member.shunned || member.sick) && (member.unpinned || !is_pinned(member.token()));
+  }
 
   bool is_free_spare(const Member& member) const {
     return member.index == kNoHost && member.stays() && !member.shunned && !member.sick && hears(member.token());

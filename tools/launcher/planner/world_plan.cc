@@ -506,10 +506,12 @@ void WorldPlan::avoid_failed_starts(const Cause& cause, Record& next) const {
   const bool is_guest = cause.rank != kNoRank && (cause.rank < own.first || cause.rank >= own.end());
   const bool fails_anywhere = std::ranges::any_of(
       world_.failed_starts, [&](Token host) { return host != cause.host && (is_guest || world_.uses(host)); });
+  const bool is_hopeless = !fails_anywhere && failures >= (is_last ? kFailedStartsToYield : kFailedStartsToCrowd);
+  culprit.unpinned |= is_hopeless;
   if (situation_.has_free_spare() || (was_spare && !fails_anywhere)) {
     culprit.shunned |= failures >= kFailedStartsToYield || is_last;
   } else if (!fails_anywhere) {
-    culprit.shunned |= failures >= (is_last ? kFailedStartsToYield : kFailedStartsToCrowd);
+    culprit.shunned |= is_hopeless;
   } else if (!is_last) {
     for (const Token host : world_.failed_starts)  // they were not to blame
       if (next.member(host) && next.member(host)->proven) next.members.at(host).shunned = false;

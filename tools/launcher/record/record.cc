@@ -56,7 +56,10 @@ void Record::note_progress(WorldId id) {
   world.progressed_in = world.incarnation;
   world.failed_starts.clear();
   for (const Share& share : world.placement)
-    if (const auto found = members.find(share.host); found != members.end()) found->second.blames = 0;
+    if (const auto found = members.find(share.host); found != members.end()) {
+      found->second.blames = 0;
+      found->second.unpinned = false;
+    }
 }
 
 void Record::take_shape(const Shape& next) {

@@ -27,7 +27,8 @@ struct Member {
   bool has_input = false;  // a whole copy of rank 0's
   bool sick = false;     // checkpoints do not reach it, so it is given no shards, and ranks only as if it were shunned
   bool stalled = false;  // its disk does not answer, or it lacks ports, so it is given no ranks
-  HALYARD_FIELDS(applicant, index, has_input, leaving, shunned, proven, blames, silent, sick, stalled)
+  bool unpinned = false;  // so many starts have failed there that a file on its own disk no longer holds its ranks
+  HALYARD_FIELDS(applicant, index, has_input, leaving, shunned, proven, blames, silent, sick, stalled, unpinned)
 
   Token token() const { return applicant.contact.token; }
   bool stays() const { return leaving == Leaving::kNo; }
