@@ -436,7 +436,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   recut_vote_.tell_launcher(vote.recut);
 
   // A commit needs every member's part, so each holds back only its own.
-  await_delivery_of_output(session_, !options_.directory.empty());
+  await_delivery_of_output(session_, !options_.directory.empty(), files.notes);
   const Duration began = storage_->processor_time();
   using enum Storage::Occasion;
   const auto occasion = outcome_.reason == Reason::kInitialState ? kInitialState : vote.is_asked ? kAsked : kPeriodic;

@@ -94,6 +94,48 @@ class BesideAStalledReader(Stalls):
         self.assertIn("some output was lost: No space", job.launchers[0].err)
 
 
+# The first job saves step 5, and is killed before it can save another.
+LOST_LINE = """
+halyard.init(resilient=True)
+checkpoint = halyard.Checkpoint({"u": np.ones(1)}, directory=os.environ.get("DIRECTORY"), interval_steps=5)
+def work(first):
+    for step in range(first, 8):
+        checkpoint.step(step)
+        if (first, step) == (0, 5):
+            checkpoint.wait()
+        if step == int(os.environ["PRINTS"]):
+            print("step", step, flush=True)
+        if (first, step) == (0, 7):
+            os.kill(os.getpid(), 9)
+checkpoint.run(work)
+halyard.finalize()
+"""
+
+
+class OnAFullDisk(Test):
+    def next_job(self, options: str = "", **variables: str) -> tuple[int, str, str]:
+        self.write(LOST_LINE)
+        for redirection in ">/dev/full", "":
+            job = self.enterContext(Job(1, cwd=self.folder, environment={"OMP_NUM_THREADS": "1", **variables}))
+            job.prefix = ["sh", "-c", f'exec "$@" {redirection}', "sh"]
+            launcher = job.start(0, None, ["run", "-n", 1, *options.split(), "--", PYTHON, "main.py"])
+            if redirection:
+                self.assertEqual(launcher.wait(), 137, job)
+        return launcher.wait(), launcher.out, launcher.err
+
+    def test_the_next_job_names_the_loss_of_a_saved_line(self) -> None:
+        for options, directory in ("--checkpoint-dir disk", ""), ("", "saved"):
+            status, _, errors = self.next_job(options, DIRECTORY=directory, PRINTS="4")
+            self.assertEqual(status, 65, errors)
+            self.assertRegex(errors, "could not be written to its end.*HALYARD_IGNORE_FILES=/dev/stdout")
+
+    def test_unless_that_is_ignored(self) -> None:
+        self.assertEqual(self.next_job(DIRECTORY="saved", PRINTS="4", HALYARD_IGNORE_FILES="/dev/stdout")[0], 0)
+
+    def test_it_prints_a_later_line_again(self) -> None:
+        self.assertEqual(self.next_job(DIRECTORY="saved", PRINTS="6")[:2], (0, "step 6\n"))
+
+
 class SavesBesideAStalledReader(Stalls):
     """An open bug, and its control."""
 

@@ -7,7 +7,9 @@
 
 namespace halyard::checkpoint {
 
-void await_delivery_of_output(const Session& session, bool has_directory) {
+void note_lost_output(FileNotes& notes) { notes.doubts.emplace(kNameOfStandardOutput, FileDoubt::kUnwritten); }
+
+void await_delivery_of_output(const Session& session, bool has_directory, FileNotes& notes) {
   const LauncherPage* page = session.launch().page;
   if (!page || (page->holds_output == 0 && !has_directory)) return;
   const uint64_t begun = page->output_rounds_begun;
@@ -17,6 +19,7 @@ void await_delivery_of_output(const Session& session, bool has_directory) {
     check_wait_for_launcher(session);
     std::this_thread::sleep_for(pause);
   }
+  if (page->has_lost_output != 0) note_lost_output(notes);
 }
 
 }  // namespace halyard::checkpoint

@@ -9,6 +9,7 @@
 #include "base/digest.h"
 #include "checkpoint/files/children.h"
 #include "checkpoint/files/open_watch.h"
+#include "checkpoint/files/output.h"
 #include "checkpoint/session/session.h"
 #include "checkpoint/session/thresholds.h"
 #include "halyard/file.h"
@@ -491,7 +492,9 @@ FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call)
     save.notes.doubts = doubts_.all();
     save.warning = warning_about(save.others);
   });
-  save.notes_bytes = save.notes.encode().size();
+  FileNotes yet_to_come;  // known only once the save has waited for the output
+  note_lost_output(yet_to_come);
+  save.notes_bytes = save.notes.encode().size() + yet_to_come.encode().size();
   save.error = failed_flush();
   return save;
 }

@@ -22,6 +22,8 @@ void OutputRounds::update() {
   while (page_.output_rounds_done != page_.output_rounds_begun || is_wanted_) {
     if (page_.output_rounds_done == page_.output_rounds_begun) begin();
     if (!is_delivered()) return check_.set(2ms, [] {});
+    if (has_printed_ && host_.output.has_lost_since(start_of_output_) && !host_.output.loss().empty())
+      page_.has_lost_output = 1;
     ++page_.output_rounds_done;
   }
 }
@@ -33,7 +35,7 @@ void OutputRounds::begin() {
   ++page_.output_rounds_begun;
   for (const auto& [rank, process] : ranks_.processes()) {
     const uint64_t bytes = host_.output.bytes_given(results_of(process));
-    if (bytes != 0 && std::exchange(written_[results_of(process)], bytes) != bytes) end_.reset();
+    if (bytes != 0 && std::exchange(written_[results_of(process)], bytes) != bytes) end_.reset(), has_printed_ = true;
   }
 }
 

@@ -28,7 +28,9 @@ class OutputRounds {
   const Start& start_;
   LocalRanks& ranks_;
   LauncherPage& page_;
+  const uint64_t start_of_output_ = host_.output.bytes_queued();
   bool is_wanted_ = false;
+  bool has_printed_ = false;
   Time begun_at_{};
   std::map<Output::Key, uint64_t> set_up_;            // bytes from before the rank joined
   std::map<Output::Key, uint64_t> written_;           // as of the latest round
