@@ -26,6 +26,8 @@ set_property(TEST files.OtherCode files.FromCxx APPEND PROPERTY ENVIRONMENT_MODI
 if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   add_executable(files_units units.f90)
   target_link_libraries(files_units PRIVATE halyard_fortran)
+  add_executable(files_full_disk full_disk.f90)
+  target_link_libraries(files_full_disk PRIVATE halyard_fortran)
   files_tests(compiled_test.py FromFortran)
   set_tests_properties(files.FromFortran PROPERTIES LABELS unsanitized)
 endif()

@@ -89,6 +89,15 @@ class FromFortran(Compiled):
         self.assertEqual([job.launchers[host].wait() for host in (1, 2)], [0, 0], job)
         self.assertEqual([name for name, one, other in zip(self.NAMES, calm, self.contents()) if one != other], [])
 
+    def test_a_write_that_the_runtime_passes_over_fails_the_next_save(self) -> None:
+        status, _, errors = self.outcome(self.start(12, program=test_program("files_full_disk"), ranks=1, options="--restarts 1"))
+        self.assertEqual((status, "step 20 is not saved" in errors), (0, True), errors)
+        self.assertEqual((self.folder / "text").read_text(), "".join(f"{step:3000}\n" for step in range(30)))
+
+    def test_after_the_last_save_such_a_write_puts_the_file_in_doubt(self) -> None:
+        status, _, errors = self.outcome(self.start(22, program=test_program("files_full_disk"), ranks=1, options="--restarts 1"))
+        self.assertEqual((status, "the file 'text' could not be written to its end" in errors), (IN_DOUBT, True), errors)
+
     def test_each_is_named_if_it_is_not_declared(self) -> None:
         for way, death in ("rewind", 57), ("append", 57), ("append", 5), ("closed", 57), ("closed", 5):
             with self.subTest(way, death=death):

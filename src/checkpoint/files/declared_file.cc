@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "checkpoint/files/descriptor_facts.h"
 #include "checkpoint/files/open_calls.h"
+#include "checkpoint/files/watched_units.h"
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -110,6 +111,7 @@ DeclaredFile::DeclaredFile(std::string name, int descriptor, FileHooks hooks, ui
       on_disk_(std::make_shared<FileOnDisk>(open_for_one_writer(name_, writers_key))),
       machine_(local_machine_of(name_)) {
   or_throw(dup3(on_disk_->file().get(), descriptor_, O_CLOEXEC));
+  take_failed_unit_write(on_disk_->first_facts());  // of a file that has had this inode
   if (has_tail()) go_back(0);
 }
 
@@ -124,7 +126,15 @@ bool DeclaredFile::is_held_by_program() {
   return descriptor_ >= 0;
 }
 
-int DeclaredFile::flush() { return is_held_by_program() && hooks_.flush ? hooks_.flush() : 0; }
+int DeclaredFile::flush() {
+  const int error = is_held_by_program() && hooks_.flush ? hooks_.flush() : 0;
+  return error != 0 ? error : lost_write();
+}
+
+int DeclaredFile::lost_write() {
+  if (const int error = take_failed_unit_write(on_disk_->first_facts())) lost_write_ = error;
+  return lost_write_;
+}
 
 // The program's descriptor shares its offset with this one.
 uint64_t DeclaredFile::position() const {
@@ -168,6 +178,8 @@ void DeclaredFile::go_back(uint64_t length) {
   lead_to(stage, length);
   stage_ = std::move(stage);
   committed_ = length;
+  take_failed_unit_write(on_disk_->first_facts());
+  lost_write_ = 0;
   on_disk_->forget_digests_beyond(length);
   is_as_on_disk_ = false;
   mark_for_readers();

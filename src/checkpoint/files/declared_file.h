@@ -78,6 +78,8 @@ class DeclaredFile {
 
   // Returns 0 or an errno. Flush before any call that follows.
   int flush();
+  // The errno of a write that Fortran has passed over. It stays until the file goes back.
+  int lost_write();
   uint64_t position() const;
   bool has_tail() const { return on_disk_->size() > position(); }
   // Whether the stage should not wait for a save: it has passed the file's end, or is large.
@@ -127,6 +129,7 @@ class DeclaredFile {
   const uint64_t machine_;
   Fd stage_;
   uint64_t committed_ = 0;  // the file has the program's bytes at least so far, and the stage those that follow
+  int lost_write_ = 0;
   bool may_have_tail_ = false;
   bool is_marked_ = false, is_as_on_disk_ = false;
   std::vector<Fd> copies_;             // each reader has a lock on its own

@@ -181,13 +181,16 @@ void DeclaredFiles::commit_ripe_stages() {
 }
 
 void DeclaredFiles::commit(const std::string& name, DeclaredFile& file) {
-  if (const std::optional<FileDoubt> doubt = file.check_length()) doubts_.add(name, *doubt);
+  // After a lost write nothing is saved, so a restart makes the file right again.
+  if (const std::optional<FileDoubt> doubt = file.check_length(); doubt && file.lost_write() == 0)
+    doubts_.add(name, *doubt);
   if (file.has_reader_behind()) doubts_.add(name, FileDoubt::kReadTooSoon);
   file.commit();
 }
 
 // Its note is carried on, since a restart's set-up may open it again.
 void DeclaredFiles::complete(const std::string& name, DeclaredFile& file) {
+  if (file.lost_write() != 0) doubts_.add(name, FileDoubt::kUnwritten);
   commit(name, file);
   FileOnDisk& on_disk = *file.on_disk();
   const uint64_t length = file.position();

@@ -102,11 +102,12 @@ void set_slot(const dl_phdr_info& object, uintptr_t address, const Diversion& di
   if (is_closed) mprotect(page, page_bytes, PROT_READ);
 }
 
-bool needs_library(const dl_phdr_info& object, std::string_view library) {
+// `tag` is DT_NEEDED or DT_SONAME.
+bool names_library(const dl_phdr_info& object, int64_t tag, std::string_view library) {
   const auto* const names = items_at<char>(object, dynamic_value(object, DT_STRTAB));
-  bool is_needed = false;
-  for_each_dynamic_value(object, DT_NEEDED, [&](uintptr_t name) { is_needed |= names + name == library; });
-  return is_needed;
+  bool is_named = false;
+  for_each_dynamic_value(object, tag, [&](uintptr_t name) { is_named |= names + name == library; });
+  return is_named;
 }
 
 constinit std::atomic<uint64_t> loads_diverted = 0;
@@ -124,7 +125,7 @@ void divert_in(const dl_phdr_info& object, std::span<const Diversion> diversions
       return;
     for (const Diversion& each : diversions)
       if (*name == *each.name && std::strcmp(name, each.name) == 0 && *each.real &&
-          (!each.library || needs_library(object, each.library)))
+          (!each.library || names_library(object, each.is_in_library ? DT_SONAME : DT_NEEDED, each.library)))
         set_slot(object, object.dlpi_addr + relocation.r_offset, each);
   });
 }

@@ -20,6 +20,7 @@ struct Diversion {
   void* replacement;
   void** real;                    // where the replacement finds the function
   const char* library = nullptr;  // if only code that names it calls the same function
+  bool is_in_library = false;     // only the calls of that library itself are meant
 };
 // Has all loaded code but this library call the replacements. It does nothing unless more has been loaded since.
 void divert_imports(std::span<const Diversion> diversions);

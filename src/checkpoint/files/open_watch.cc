@@ -172,6 +172,8 @@ auto diversions() {
   return std::array{of_fortran("free", watched_free, &real_free),
                     of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
                     of_fortran("_gfortran_st_close", close_watched_unit, &real_close_unit),
+                    Diversion{"write", reinterpret_cast<void*>(write_for_unit),
+                              reinterpret_cast<void**>(&real_write_for_unit), "libgfortran.so.5", true},
                     HALYARD_OPEN_CALLS(LIST_CALL) HALYARD_EXEC_CALLS(LIST_CALL) STAT_CALLS(LIST_CALL)};
 }
 #undef DEFINE_CALL

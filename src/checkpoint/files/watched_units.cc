@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -25,6 +26,7 @@ struct WatchedUnits {
   std::map<int, int32_t> by_descriptor;
   std::map<int32_t, int> descriptors;
   std::multiset<int32_t> in_use;
+  std::map<std::pair<dev_t, ino_t>, int> failed_writes;
 
   void forget(int32_t unit) {
     const auto known = descriptors.extract(unit);
@@ -61,6 +63,26 @@ void close_watched_unit(void* statement) {
   units.released.wait(lock, [&] { return !units.in_use.contains(unit); });
   lock.unlock();
   real_close_unit(statement);
+}
+
+ssize_t (*real_write_for_unit)(int, const void*, size_t) = nullptr;
+
+ssize_t write_for_unit(int descriptor, const void* data, size_t bytes) {
+  const ssize_t count = real_write_for_unit(descriptor, data, bytes);
+  if (count >= 0 || errno == EINTR || descriptor <= STDERR_FILENO) return count;  // a signal's handler may print
+  const int error = errno;
+  if (struct stat facts{}; fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode)) {
+    const std::lock_guard lock(watched_units().mutex);
+    watched_units().failed_writes[{facts.st_dev, facts.st_ino}] = error;
+  }
+  errno = error;
+  return count;
+}
+
+int take_failed_unit_write(const struct stat& file) {
+  const std::lock_guard lock(watched_units().mutex);
+  const auto failed = watched_units().failed_writes.extract({file.st_dev, file.st_ino});
+  return failed ? failed.mapped() : 0;
 }
 
 bool is_watched_unit(int descriptor) {
