@@ -270,6 +270,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A drain command took a later one's answer](drain-takes-anothers-answer.md)
 - [The save for a notice cost the checkpoint before it](new-save-beside-a-hand-over.md)
 - [Restarts stayed on a host where they kept failing](failed-starts-stay-on-a-host.md)
+- [A file on a host's own disk kept the job on a broken host](local-file-holds-a-broken-host.md)
 - [A rank that could not be killed held everything up](unkillable-rank.md)
 - [A job whose checkpoints get new names restarted for ever](new-names-restart-for-ever.md)
 - [A rank's own child made its host look slow](helpers-look-like-foreign-load.md)
@@ -534,6 +535,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A rank sent its abort only to each host's first address](abort-notice-at-one-address.md)
 - [Rank 0 got another input, or none, after a restart](another-input-after-a-restart.md)
 - [Status 0, though output was missing](output-that-was-not-delivered.md)
+- [A disk that was full for a moment lost output, with status 0](output-on-a-disk-that-was-full.md)
 - [A firewall's refusal was taken for an exit](refused-calls.md)
 - [Wrapped ranks outlived a launcher that was killed with its guard](killed-guard.md)
 - [A killed rank's helper wrote beside the next incarnation](helper-outlives-its-rank.md)
