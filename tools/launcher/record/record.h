@@ -25,8 +25,8 @@ struct Member {
   uint32_t blames = 0;     // the cuts and failed starts in a row that it has had a part in, or the failed tasks
   bool silent = false;     // it is given no shards, though its ranks may only be paused or behind a full link
   bool has_input = false;  // a whole copy of rank 0's
-  bool sick = false;     // checkpoints do not reach it, so it is given no shards, and ranks only as if it were shunned
-  bool stalled = false;  // its disk does not answer, or it lacks ports, so it is given no ranks
+  bool sick = false;      // checkpoints do not reach it, so it is given no shards, and ranks only as if it were shunned
+  bool stalled = false;   // its disk does not answer, or it lacks ports, so it is given no ranks
   bool unpinned = false;  // so many starts have failed there that a file on its own disk no longer holds its ranks
   HALYARD_FIELDS(applicant, index, has_input, leaving, shunned, proven, blames, silent, sick, stalled, unpinned)
 
