@@ -14,7 +14,7 @@ A saving that was made by default, of an inner loop's first state, [broke a rele
 
 ## Wrong results
 
-The README lists them. Most are undeclared files that steps change in ways that the library does not see. The next are with gfortran 15 and Open MPI 5, which CI does not run.
+The README lists them. Most are undeclared files that steps change in ways that the library does not see. The next are Fortran's [pointer components and copies on the stack](bugs/fortran-unseen-addresses.md#what-has-no-fix), and [allocatable components from gfortran 15 on](bugs/fortran-newer-compilers.md#what-has-no-fix), where a right program makes the same calls.
 No outside user has tried `--balance` since its policy changed, nor the archive, nor these last fixes.
 
 ## Patches that have not been through CI
