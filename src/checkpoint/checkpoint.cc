@@ -9,7 +9,7 @@
 #include "checkpoint/declared_inputs.h"
 #include "checkpoint/files/output.h"
 #include "checkpoint/identity_vote.h"
-#include "checkpoint/resumption.h"
+#include "checkpoint/restore.h"
 #include "checkpoint/session/agreement.h"
 #include "checkpoint/session/own_work.h"
 #include "checkpoint/state/initial_state.h"
@@ -71,7 +71,6 @@ KeptMemory& Checkpoint::memory_to_add_to() {
   return memory_;
 }
 
-// Every member has come before any reads or writes its memory, and none goes on until all have done that.
 uint64_t Checkpoint::restore(Use use) try {
   session_.check();
   if (is_open()) in_session([&] { finish_save(); });
@@ -79,86 +78,7 @@ uint64_t Checkpoint::restore(Use use) try {
   const Start start = begin(use);
   memory_.end_choices();
   const OwnWork work(session_);
-  memory_.note_change_of_all();  // a restore writes to the state, and may read a file into the spare snapshot
-  if (const std::optional<Error> error = error_of([&] {
-        if (!rehearsal_ && !session_.agent().settings().rehearsal.empty())
-          rehearsal_ = std::make_unique<Rehearsal>(session_, memory_, options_.full_name());
-        task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-disk", [this] { loaded_ = storage_->load(); });
-        task_->wait([&] { storage_->watch_directory(); });
-      }))
-    session_.fail(*error);
-  session_.check();
-
-  Storage::Loaded loaded = std::exchange(loaded_, {});
-  await_end_of_former_ranks(session_.agent());  // they can change nothing that the hosts keep, but any file
-  const bool is_lost = loaded.origin == HALYARD_ORIGIN_LOST;
-  const bool starts = !loaded.state && use == Use::kInLoop && (!is_lost || options_.start_again_if_lost);
-  Agreement agreement(group(), loaded.error);
-  // On a large job each round costs as much as several steps, so the members ask all that they can in one.
-  const archive::Layout& found = layout_found(loaded);
-  struct {
-    uint64_t has_other_homes, has_unmarked_bytes;
-    Resumption::Vote saver;
-    uint64_t has_left_initial_state = 0;
-  } words{!found.homes().empty() && found.homes() != storage_->layout().homes(), found.has_unmarked_bytes(),
-          Resumption::Vote::of(loaded)};
-  if (!loaded.error && (starts || (start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START)))
-    agreement.attempt([&] { memory_.clear_empty_entries(); });
-  if (start != Start::kFromTheTop)
-    agreement.attempt([&] { words.has_left_initial_state = has_left_initial_state(starts, is_lost); });
-  agreement.maximum(words);
-  // A restore that is refused changes no member's memory.
-  if (words.has_other_homes && words.has_unmarked_bytes) follow_placement(agreement, found);
-  // A saved initial state may be of an earlier job's input.
-  const bool renews =
-      !words.has_left_initial_state && start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
-  const bool saves_start = renews || (starts && start != Start::kFromTheTop);
-  may_never_save_ &= !saves_start;
-  Resumption resumption(session_, options_, storage_->layout().provenance(), are_inputs_declared_);
-  if (loaded.state && !renews)
-    refusing_for_good(session_.agent(), [&] {
-      agreement.attempt([&] { resumption.judge(loaded, words.saver); });
-      files_.compare(agreement, loaded.notes, !loaded.recut.empty(),
-                     loaded.label && loaded.label->job == session_.launch().job);
-    });
-  const bool has_grown_from_one = loaded.origin == HALYARD_ORIGIN_MEMORY && loaded.members == 1 &&
-                                  group().members().size() > 1 && loaded.state && !renews && loaded.label &&
-                                  loaded.label->job == session_.launch().job;
-  if (has_grown_from_one) recut_vote_.note_growth_from_one(loaded.notes), loaded.is_unwritten = true;
-  levels_.on_restored(storage_->earlier_exchanges(), loaded.step,
-                      loaded.state && loaded.layout ? loaded.layout->turn() : 0,
-                      world_incarnation == 0 && loaded.origin == HALYARD_ORIGIN_DIRECTORY);
-  agreement.attempt([&] {
-    if (loaded.state && !renews)
-      take_state(loaded), files_.restore(loaded.step);
-    else if (renews || starts || use == Use::kByHand)
-      files_.start();
-    if (!may_never_save_) storage_->prepare_spare();
-    if (saves_start || loaded.is_unwritten) files_.begin_save(), copy_time_ = copy_state();
-  });
-  agreement.maximum_of_each({});
-
-  if (loaded.state || starts) storage_->accept(loaded);
-  registry_.choices.note(storage_->choice());
-  if (loaded.state && session_.stored().is_same_work) {
-    task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-disk", [this] { storage_->note_same_work(); });
-    task_->wait([] {});
-  }
-  resumption.accept();
-  info_.origin = loaded.origin;
-  is_from_format_3_ = loaded.is_of_format_3;
-  step_in_hand_ = present_step_ = loaded.state ? loaded.step : 0;
-  restored_step_ = loaded.state || starts ? step_in_hand_ : std::nullopt;
-  if (is_lost && !starts) agreement.wait_until_all_know();
-  if (restored_step_ || use == Use::kByHand) open(use);
-  if (is_lost && !starts)
-    fail(HALYARD_NO_CHECKPOINT, "{}; to go back to the initial state instead, set start_again_if_lost", loaded.loss);
-  if (!restored_step_) fail(HALYARD_NO_CHECKPOINT, "no checkpoint has been saved yet");
-
-  if (is_lost) session_.warn(loaded.loss + "; starting again from the initial state");
-  if (loaded.is_unwritten) in_session([&] { start_save(loaded.step, Reason::kAgain); });
-  if (has_grown_from_one) in_session([&] { finish_save(); });
-  if (saves_start) in_session([&] { start_save(0, Reason::kInitialState), finish_save(); });
+  Restore(*this, use, start).run();
   initial_state::note_left(stored_object());
   session_.agent().bootstrap().report_milestone(Milestone::kRestored, present_step_);
   return present_step_;
@@ -166,52 +86,6 @@ uint64_t Checkpoint::restore(Use use) try {
   if (error.status() == HALYARD_MISMATCH)
     session_.agent().bootstrap().report({.kind = Report::Kind::kRestoreRefused}, {});
   throw;
-}
-
-const archive::Layout& Checkpoint::layout_found(const Storage::Loaded& loaded) const {
-  return loaded.state && loaded.layout && loaded.recut.empty() ? *loaded.layout : storage_->layout();
-}
-
-// Collective.
-void Checkpoint::follow_placement(Agreement& agreement, const archive::Layout& found) {
-  agreement.attempt([&] {
-    registry_.placement.follow(group(), found.homes());
-    storage_->set_homes(registry_.placement.homes(session_.agent()));
-  });
-  agreement.maximum_of_each({});
-}
-
-// Whether this member's memory is no longer as its set-up has made it. Throws if the loop `starts` from memory that is
-// not the initial state. An inner loop's is made anew by the loop around it.
-bool Checkpoint::has_left_initial_state(bool starts, bool is_lost) {
-  const bool is_inner = options_.place.names != 0;
-  if (!session_.agent().settings().will_rejoin || (is_inner && !options_.start_again_if_lost)) return false;
-  const bool was_left = initial_state::was_left(stored_object());
-  if (!was_left)
-    initial_state::note(stored_object(), memory_);
-  else if (starts && (is_lost || !is_inner) && !initial_state::is_in(stored_object(), memory_))
-    fail(HALYARD_NO_CHECKPOINT,
-         "the checkpoint {}, and the memory no longer holds the initial state; to start again, set that "
-         "state anew after halyard_rejoin",
-         is_lost ? "has been lost" : "was destroyed or never saved");
-  return was_left;
-}
-
-// What held the state is freed before the spare snapshot is made.
-void Checkpoint::take_state(Storage::Loaded& loaded) {
-  initial_state::note_left(stored_object());
-  if (!loaded.recut.empty()) memory_.fill_gaps(loaded.recut, storage_->layout(), loaded.gaps);
-  const auto check = [&] { session_.check(); };
-  const ByteView tail = loaded.tail.empty() ? memory_.functions().split_from(*loaded.state) : loaded.tail;
-  if (loaded.recut.empty() && loaded.layout && loaded.layout->order() == archive::Layout::Order::kAsPacked)
-    memory_.copy_from(*loaded.state, *loaded.layout, check);
-  else
-    memory_.copy_from(*loaded.state, check);
-  memory_.functions().restore(tail);
-  loaded.state = loaded.recut = ByteSpan();
-  loaded.tail = Bytes();
-  loaded.part = {};
-  loaded.buffer = {};
 }
 
 // Only the program knows: it may draw the state at random, or skip the work that makes it. A declared file's length is

@@ -15,8 +15,6 @@
 
 namespace halyard::checkpoint {
 
-class Agreement;
-
 // What the checkpoint objects of one process share, in one incarnation.
 struct Registry {
   Identities identities;
@@ -67,6 +65,7 @@ class Checkpoint {
   void close(Work work);
 
  private:
+  class Restore;
   // With kLook nothing is saved: the members meet only so that a rehearsal can read their symmetric memory. kAgain is
   // for a state that was restored from memory, and had not reached its disk.
   enum class Reason : uint8_t { kUsual, kInitialState, kMove, kLook, kAgain };
@@ -88,10 +87,6 @@ class Checkpoint {
   bool is_open() const { return seat_ && pacer_; }
   bool is_start_made_again() const;
   Start begin(Use use);
-  const archive::Layout& layout_found(const Storage::Loaded& loaded) const;
-  void follow_placement(Agreement& agreement, const archive::Layout& found);
-  void take_state(Storage::Loaded& loaded);
-  bool has_left_initial_state(bool starts, bool is_lost);
   void open(Use use);
   // Runs a call that needs an open object. An error that is this member's alone breaks the group.
   void in_session(FunctionRef<void()> body);

@@ -44,6 +44,12 @@ Resumption::Vote Resumption::Vote::of(const Storage::Loaded& loaded) {
   return {true, loaded.layout->provenance().job, loaded.layout->provenance().all_inputs};
 }
 
+bool Resumption::is_beyond_doubt(const Storage::Loaded& loaded, const archive::Provenance& own) {
+  if (!loaded.layout || loaded.is_from_files || !loaded.recut.empty()) return false;
+  const archive::Provenance saved = loaded.layout->provenance();
+  return saved.job == own.job && !archive::difference(saved.inputs, own.inputs);
+}
+
 void Resumption::judge(const Storage::Loaded& loaded, const Vote& found) {
   if (!found.exists) return;  // it is this process's own snapshot
   const archive::Provenance saved = loaded.layout ? loaded.layout->provenance() : archive::Provenance();

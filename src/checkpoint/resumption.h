@@ -21,6 +21,8 @@ class Resumption {
 
     uint64_t exists, job, all_inputs;
   };
+  // If that holds at every member, `judge` has nothing to do.
+  static bool is_beyond_doubt(const Storage::Loaded& loaded, const archive::Provenance& own);
   // Before any memory is changed. Throws if this member refuses the checkpoint.
   void judge(const Storage::Loaded& loaded, const Vote& found);
   // Once every member goes on, from that or afresh.

@@ -35,6 +35,11 @@ std::map<std::string, FileNote> notes_of_all_members(Agreement& agreement, Group
 
 }  // namespace
 
+bool LoopFiles::names_any(const archive::NotesOfParts& saved) {
+  return std::ranges::any_of(
+      saved, [](const auto& each) { return !FileNotes::decode(each.second).value_or(FileNotes()).files.empty(); });
+}
+
 void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job) {
   found_ = {};
   found_.is_of_this_job = is_of_this_job;
@@ -48,7 +53,6 @@ void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved
   if (found_.notes) found_.own = found_.notes->files;
   if (is_recut) share_after_recut(agreement, saved);
   agreement.attempt([&] { files_.compare(session_.agent(), found_, [&] { session_.check(); }); });
-  ask_who_cleared(agreement);
 }
 
 // One rank's set-up may clear the folder that the others write to. Unless a file has gone, this takes the one round

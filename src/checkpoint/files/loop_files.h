@@ -13,8 +13,11 @@ class LoopFiles {
   LoopFiles(const LoopFiles&) = delete;
   ~LoopFiles() { leave(); }
 
-  // Collective. It throws at every member if some file is not as the checkpoint has noted it.
+  static bool names_any(const archive::NotesOfParts& saved);
+  // Collective after a recut. It leaves an error with `agreement` if some file is not as the checkpoint has noted it.
   void compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job);
+  // Collective, and throws those errors at every member. It has nothing to do if no member's notes name a file.
+  void ask_who_cleared(Agreement& agreement);
   // After that, unless the loop starts from its initial state.
   void restore(uint64_t step);
   void start();
@@ -32,7 +35,6 @@ class LoopFiles {
   enum class Phase : uint8_t { kBeforeAnyCall, kAtFirstStep, kGoneOn };
 
   void share_after_recut(Agreement& agreement, const archive::NotesOfParts& saved);
-  void ask_who_cleared(Agreement& agreement);
 
   const Session& session_;
   OutputFiles& files_ = OutputFiles::of_process();

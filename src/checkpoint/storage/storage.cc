@@ -61,9 +61,10 @@ void Storage::set_wish(const WishVote& vote) {
   is_unnamed_ = vote.is_unnamed != 0;
 }
 
-Storage::Loaded Storage::load() {
+Storage::Loaded Storage::load(ConcernsOf concerns_of) {
   Loaded loaded;
-  if (const std::optional<Error> error = shared_error_of([&] { find(loaded); })) loaded.error = error;
+  if (const std::optional<Error> error = shared_error_of([&] { find(loaded, concerns_of); }))
+    loaded.error = error, loaded.concerns = {};
   session_.check();
   if (loaded.error) return loaded;
   if (loaded.origin != HALYARD_ORIGIN_MEMORY || loaded.is_unwritten)
@@ -92,10 +93,10 @@ void Storage::note_same_work() {
 }
 
 // What this throws, every member has, unless the session has broken.
-void Storage::find(Loaded& loaded) {
+void Storage::find(Loaded& loaded, ConcernsOf concerns_of) {
   const bool has_directory = !options_.directory.empty();
   patience_ = 0s;
-  if (!agree_on_memory(loaded, !has_directory)) return;
+  if (!agree_on_memory(loaded, concerns_of, !has_directory)) return;
   // A running job does without a directory that has become unusable, as it does when a write fails.
   const bool was_used = world_incarnation > 0 && loaded.count > 0;
   if (const std::optional<Error> error =
@@ -107,7 +108,7 @@ void Storage::find(Loaded& loaded) {
     const Duration cost = cost_of_going_back(loaded);
     const bool waits_in_full = cost >= session_.agent().settings().startup_timeout;
     patience_ = waits_in_full ? 0s : cost;
-    return agree_on_memory(loaded, waits_in_full) ? std::optional(offer_of(loaded)) : std::nullopt;
+    return agree_on_memory(loaded, concerns_of, waits_in_full) ? std::optional(offer_of(loaded)) : std::nullopt;
   };
   const auto read = [&](const archive::Rival& rival) { return read_directory(loaded, rival); };
   const archive::SharedDirectory* files = directory_.files();
@@ -310,14 +311,19 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
 
 // Returns false if any member has an error. The store names one checkpoint to all, but may be able to rebuild only some
 // members' parts.
-bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again) {
-  const std::optional<Error> error = error_of([&] { loaded = find_in_memory(waits_for_holders); });
+bool Storage::agree_on_memory(Loaded& loaded, ConcernsOf concerns_of, bool waits_for_holders, bool asks_again) {
+  Concerns concerns;
+  const std::optional<Error> error = error_of([&] {
+    loaded = find_in_memory(waits_for_holders);
+    concerns = concerns_of(loaded);
+  });
   const bool leads = session_.group().members().self() == 0;
   struct {
     Unanimous checkpoint;
     uint64_t count, step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten, lacks_disk,
         step_time;
     archive::PackedLabel label, passed_over;
+    Concerns concerns;
     uint64_t fresh_id = random_word(), clock = std::max<time_t>(time(nullptr), 0);
   } words{Unanimous(mix(loaded.count, loaded.label ? loaded.label->point.timeline : 0)),
           loaded.count,
@@ -332,8 +338,10 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_
           !has_disk_,
           static_cast<uint64_t>(step_time_.count()),
           archive::PackedLabel::of(loaded.label),
-          archive::PackedLabel::of(leads ? loaded.passed_over : std::nullopt)};
+          archive::PackedLabel::of(leads ? loaded.passed_over : std::nullopt),
+          concerns};
   messenger_.maximum(words);
+  loaded.concerns = words.concerns;
   has_disk_ = words.lacks_disk == 0;
   step_time_ = Duration(words.step_time);
   fresh_id_ = words.fresh_id;
@@ -341,12 +349,12 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_
   if (words.is_sample) {
     loaded = {.error = error};
     takes_sample_ = words.has_error != 0;
-    return !words.has_error && agree_on_memory(loaded, waits_for_holders);
+    return !words.has_error && agree_on_memory(loaded, concerns_of, waits_for_holders);
   }
   // The store has gone back to the checkpoint before, when some members already had their parts of the latest.
   if (!words.checkpoint.holds() && !words.is_missing && !words.has_error && !asks_again) {
     restored_file_ = {};
-    return agree_on_memory(loaded, waits_for_holders, true);
+    return agree_on_memory(loaded, concerns_of, waits_for_holders, true);
   }
   if (words.exists && (words.is_missing || !words.checkpoint.holds()))
     loaded = {.origin = HALYARD_ORIGIN_LOST,

@@ -16,6 +16,10 @@ namespace halyard::checkpoint {
 // `load` and `save` are collective, may wait for a disk until the session breaks, and run on the messenger's thread.
 class Storage {
  public:
+  // What the members must still ask each other about a checkpoint. They merge these as they choose it.
+  struct Concerns {
+    uint64_t may_be_refused = true, has_files = true;
+  };
   struct Loaded {
     halyard_origin origin = HALYARD_ORIGIN_START;
     std::optional<ByteView> state;  // valid until the next snapshot
@@ -41,6 +45,7 @@ class Storage {
     ByteSpan recut;            // `state` again, if it has been cut anew and so has gaps
     archive::GapValues gaps;   // for those
     PrivatePages buffer;       // may hold that
+    Concerns concerns;         // alike at every member
   };
   // The same at every member.
   struct Saved {
@@ -79,7 +84,9 @@ class Storage {
   // Before the first `load`, alike at every member.
   void set_wish(const WishVote& vote);
   // Finds the checkpoint that the rule prefers, which is the same at every member, and begins a timeline after it.
-  Loaded load();
+  // `concerns_of` gives this member's, of a part from its store.
+  using ConcernsOf = FunctionRef<Concerns(const Loaded&)>;
+  Loaded load(ConcernsOf concerns_of);
   // Tells the store that every member goes on from that, or afresh if it has no state.
   void accept(const Loaded& loaded);
   // After that. It may wait for a disk.
@@ -116,10 +123,10 @@ class Storage {
   void release_directory();
 
  private:
-  void find(Loaded& loaded);
+  void find(Loaded& loaded, ConcernsOf concerns_of);
   void warn_of_other_names();
   Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
-  bool agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again = false);
+  bool agree_on_memory(Loaded& loaded, ConcernsOf concerns_of, bool waits_for_holders, bool asks_again = false);
   Duration cost_of_going_back(const Loaded& lost) const;
   uint64_t measure_step(uint64_t distance) const;
   StoreAnswer deliver(const archive::Label& label, Occasion occasion, Saved& saved);
