@@ -97,8 +97,15 @@ void check_edges(std::span<const HaloEdge> edges, const Members& members, size_t
   }
 }
 
+uint64_t imbalance_of(std::span<const HaloEdge> edges, Member self) {
+  uint64_t sum = 0;
+  for (const HaloEdge& edge : edges)
+    if (edge.member != HALYARD_NO_MEMBER) sum += term(edge, self);
+  return sum;
+}
+
 // Each pair of members has a number. Everyone sums the terms by ranges of those numbers, and then looks more closely
-// into a range whose sum is not zero. When all is well that is one round.
+// into a range whose sum is not zero.
 void match_edges(std::span<const HaloEdge> edges, const Members& members, ControlExchange& control) {
   const Member self = members.self();
   const uint64_t size = members.size();

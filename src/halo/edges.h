@@ -36,6 +36,9 @@ struct HaloEdge {
 // Throws if an edge is wrong in itself, or cannot be told from another. No section may be longer than `most_bytes`.
 void check_edges(std::span<const HaloEdge> edges, const Members& members, size_t most_bytes);
 
+// The members' imbalances add up to 0 if each edge has its mirror image at the other end.
+uint64_t imbalance_of(std::span<const HaloEdge> edges, Member self);
+
 // Throws at every member, naming two who disagree, unless each edge has its mirror image at the other end.
 // It talks only along the tree: asking the neighbours would hang on one that does not expect the question.
 void match_edges(std::span<const HaloEdge> edges, const Members& members, ControlExchange& control);

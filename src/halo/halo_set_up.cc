@@ -1,5 +1,6 @@
 // A halo object's creation and its end.
 #include <algorithm>
+#include <cstring>
 #include <numeric>
 
 #include "base/digest.h"
@@ -20,9 +21,21 @@ void refuse_rounding_after_resizing(std::span<const HaloEdge> edges) {
 
 }  // namespace
 
-// Members merge these by taking the maximum of each word, in the round that checks the call.
+// Members merge these in the round that checks the call. They add up the first word, and take the maximum of each
+// other.
 struct Halo::Features {
+  uint64_t imbalance;
   uint64_t failed_rank_plus_one, is_grid, is_plain, compresses, nonce, digest, complement_of_digest;
+
+  static void merge(void* into, const void* from, size_t count, void*) {
+    HALYARD_ASSERT(count == 1);
+    std::array<uint64_t, sizeof(Features) / sizeof(uint64_t)> own{}, other{};
+    std::memcpy(own.data(), into, sizeof own);
+    std::memcpy(other.data(), from, sizeof other);
+    own[0] += other[0];
+    for (size_t word = 1; word < own.size(); ++word) own[word] = std::max(own[word], other[word]);
+    std::memcpy(into, own.data(), sizeof own);
+  }
 };
 
 Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, Compare compare) {
@@ -35,7 +48,8 @@ Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, Compare compare) {
   try {
     if (fault) features.failed_rank_plus_one = group.agent().self().rank + 1U;
     const ByteSpan words = writable_bytes_of(features);
-    allreduce(group, {CollectiveCall::kHaloCreate}, built_in_reduction(HALYARD_UINT64, HALYARD_MAX), words, words);
+    allreduce(group, {CollectiveCall::kHaloCreate},
+              {.element_bytes = words.size(), .combine = Features::merge, .rounds = false}, words, words);
     throw_if_any_failed(fault, static_cast<Rank>(features.failed_rank_plus_one) - 1, "halyard_halo_create");
     halo->open(features);
   } catch (...) {
@@ -123,7 +137,7 @@ void Halo::open(const Features& anywhere) {
     if (anywhere.is_grid && anywhere.is_plain)
       fail(HALYARD_MISMATCH, "some members made a grid where others made a halo object; make them in the same order");
     if (anywhere.digest != ~anywhere.complement_of_digest) compare_.explain(control);
-    match_edges(descriptions_, group_.members(), control);
+    if (anywhere.imbalance != 0) match_edges(descriptions_, group_.members(), control);
     control.connect(neighbours_);
     exchange_destinations(control);
     control.sync();
@@ -135,7 +149,8 @@ Halo::Features Halo::offer_features() {
   std::vector<Rank> ranks(edges_.size());
   std::ranges::transform(edges_, ranks.begin(), &Edge::rank);
   compression_.emplace(group_.agent(), descriptions_, ranks);
-  return {.is_grid = compare_.explain != nullptr,
+  return {.imbalance = imbalance_of(descriptions_, group_.members().self()),
+          .is_grid = compare_.explain != nullptr,
           .is_plain = compare_.explain == nullptr,
           .compresses = compression_->offers_any(),
           .nonce = mix(topic_, group_.agent().self().rank, now().time_since_epoch().count()),
