@@ -137,7 +137,9 @@ Group& Groups::make(const std::shared_ptr<const Members>& members, uint64_t tag,
     creation_barrier.enter(control, proposal);
     throw_if_any_failed(fault, static_cast<Rank>(proposal[0]) - 1, "halyard_group_create");
     group->channels().open(control, proposal[2] == 0);
-    control.sync();
+    // No partner may write to memory that an interrupted creation frees. The world's is never used again if that fails,
+    // and halyard_init ends with a round of its own.
+    if (!is_world) control.sync();
     group->attach_state(std::make_shared<GroupState>(agent_, members, proposal[1], parent));
   } catch (...) {
     if (group) group->close();
