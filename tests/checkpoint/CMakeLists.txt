@@ -44,6 +44,7 @@ checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(levels_test.py DeclaredLevels UnseenLevels)
 checkpoint_script_tests(functions_test.py FunctionsInC FunctionsOfChangingSize FunctionsInPython)
 checkpoint_script_tests(inputs_test.py DeclaredInputs InputsOfTheSetUp LargeInputs FinishedJobs InputsOfSurveys)
+checkpoint_script_tests(lone_objector_test.py LoneObjector)
 set_tests_properties(checkpoint.DeclaredLevels checkpoint.FunctionsInC PROPERTIES LABELS "") # these run no interpreter
 checkpoint_script_tests(format_3_test.py Format3 OldInnerLoopOfAnotherModel)
 checkpoint_script_tests(restores_test.py OneOfTwoDisks OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
