@@ -70,6 +70,8 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
   mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {
     if (node_) node_->handle(from, message, now());
   });
+  mesh_.subscribe(Channel::kEnding,
+                  [this](Token from, ByteView message) { shutdown_.on_message(from, message, now()); });
   mesh_.watch_bad_links([this](Token peer) { name_bad_link(peer); });
 }
 
@@ -80,14 +82,17 @@ int Launcher::run() {
     const Time next = node_ ? keep_record() : kNever;
     if (tether_) tether_->update();
     output_.warn_of_lost_events();
-    if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record());
+    if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record(), now());
+    const bool is_writing = store_.is_writing() || (ledger_ && ledger_->is_writing());
     if (std::optional<Cause> outcome =
-            shutdown_.outcome(is_member_ ? node_ : nullptr, store_.is_writing() || (ledger_ && ledger_->is_writing())))
+            shutdown_.outcome(is_member_ ? std::optional(standing()) : std::nullopt, is_writing, now()))
       return finish(std::move(*outcome));
     children_.tree().forget();
-    loop_.run_once(std::min(next, now() + kDeadlineCheck));
+    loop_.run_once(std::min({next, shutdown_.poll(now()), now() + kDeadlineCheck}));
   }
 }
+
+Shutdown::Standing Launcher::standing() const { return {*node_->record(), node_->lease_end(), node_->may_exit(now())}; }
 
 void Launcher::on_met(const mesh::Meeting& meeting) {
   station_.set_route(meeting.route);
@@ -118,7 +123,7 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
 
 void Launcher::on_failure(int exit_status, const std::string& text) {
   has_failed_to_meet_ = true;
-  shutdown_.end_job({.kind = Cause::Kind::kAbort, .exit_status = exit_status, .text = text});
+  shutdown_.end_job({.kind = Cause::Kind::kAbort, .exit_status = exit_status, .text = text}, now());
 }
 
 // Both ends hear of it, and each says so once.
@@ -166,7 +171,7 @@ void Launcher::settle_doubts(const Record& record) try {
   ledger_->settle_doubts(record);
 } catch (const Error& refusal) {
   if (latecomer_) throw;
-  shutdown_.end_job({.kind = Cause::Kind::kAbort, .text = refusal.what()});
+  shutdown_.end_job({.kind = Cause::Kind::kAbort, .text = refusal.what()}, now());
 }
 
 void Launcher::note_version(const Record& record) {
@@ -197,7 +202,7 @@ void Launcher::note_version(const Record& record) {
   station_.set_index(self ? self->index : kNoHost, record.shape);
   ledger_ ? ledger_->follow(record) : balance_.follow(record);
   for (const auto& [id, world] : record.worlds)
-    if (world.uses(token_)) worlds_.try_emplace(id, host_, id, record.tasks.redos);
+    if (world.uses(token_)) worlds_.try_emplace(id, host_, id, record.tasks.redos, now());
 }
 
 record::HostReport Launcher::follow_record() {
@@ -206,12 +211,13 @@ record::HostReport Launcher::follow_record() {
   // Even before it knows that it is a member, since it may be drained at once.
   if (ledger_) report.ledger = ledger_->ledger_report();
   if (!record) return report;
-  if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason);
-  shutdown_.follow(*node_);
-  if (shutdown_.is_cut_off()) store_.drop_claims();
-  if (shutdown_.is_cut_off() || record->has_lost_host()) suspect_translation();
-  rendezvous_.set_cut_off(shutdown_.is_cut_off());
-  if (const Token shown = shutdown_.is_cut_off() ? rendezvous_.member_to_try() : kNoToken;
+  if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason, 0, now());
+  shutdown_.follow(standing(), now());
+  const bool is_cut_off = shutdown_.is_cut_off(now());
+  if (is_cut_off) store_.drop_claims();
+  if (is_cut_off || record->has_lost_host()) suspect_translation();
+  rendezvous_.set_cut_off(is_cut_off);
+  if (const Token shown = is_cut_off ? rendezvous_.member_to_try() : kNoToken;
       shown != kNoToken && !record->member(shown))
     node_->handle(shown, encoding::encode(record::Envelope{0, record::Redirect{shown}}), now());
   if (record->keepers.size() > 2) awaits_vote_until_ = kLongAgo;
@@ -226,7 +232,7 @@ record::HostReport Launcher::follow_record() {
                                     report.lacks_ports};
   for (auto& [id, world] : worlds_) world.free_slots();
   for (auto& [id, world] : worlds_) {
-    world.update(*record, circumstances);
+    world.update(*record, circumstances, now());
     if (doubt_.empty()) doubt_ = world.doubt();
     if (!ledger_) report.recut = world.recut_facts();
     if (world.report()) report.worlds.push_back(*world.report());
@@ -247,8 +253,9 @@ record::HostReport Launcher::follow_record() {
   report.store = store_.report();
   // A first host's old files refuse the job. A newcomer that stayed could write no share, and so spoil every save.
   if (report.store.has_old_files && (host_.options.spare || latecomer_))
-    shutdown_.leave({.kind = Cause::Kind::kAbort, .text = "leaving the job, since " + report.store.search_error});
-  shutdown_.add_to(report);
+    shutdown_.leave({.kind = Cause::Kind::kAbort, .text = "leaving the job, since " + report.store.search_error}, 0,
+                    now());
+  shutdown_.add_to(report, now());
   report.doubt = doubt_;
   report.has_input = input_copies_.has_copy();
   balance_.add_to(report);
@@ -330,7 +337,7 @@ void Launcher::on_signal(int signal) {
       for (auto& [id, world] : worlds_) world.ranks().signal_all(signal);
       return;
     default:
-      return shutdown_.on_signal(signal, own_record());
+      return shutdown_.on_signal(signal, own_record(), now());
   }
 }
 

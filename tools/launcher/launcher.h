@@ -24,6 +24,7 @@
 #include "launcher/process/signals.h"
 #include "launcher/shutdown.h"
 #include "launcher/station.h"
+#include "launcher/surroundings.h"
 
 namespace halyard::launcher {
 
@@ -37,6 +38,7 @@ class Launcher final : mesh::Rendezvous::Listener {
  private:
   // Null until this launcher has been a member of it.
   const Record* own_record() const { return is_member_ ? node_->record() : nullptr; }
+  Shutdown::Standing standing() const;  // from then on
   Time keep_record();
   Time poll_node();
   void settle_doubts(const Record& record);
@@ -81,7 +83,8 @@ class Launcher final : mesh::Rendezvous::Listener {
   Timer metrics_due_{loop_};
   Narrator narrator_{host_};
   std::unique_ptr<TaskLedger> ledger_;  // with tasks
-  Shutdown shutdown_{host_, mesh_, worlds_};
+  Surroundings surroundings_{host_, mesh_, worlds_};
+  Shutdown shutdown_{host_.options, host_.settings, token_, surroundings_};
   mesh::Rendezvous rendezvous_;
   record::Nodes nodes_;
   record::Node* node_ = nullptr;

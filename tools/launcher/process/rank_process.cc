@@ -68,7 +68,7 @@ void RankProcess::read_reports() {
     if (report.kind == Report::Kind::kLoaded && stage_ == Stage::kOutside)
       predecessors_.on_loaded(sender, kept_copy(attachment));
     note(report, sender);
-    listener_.on_report(*this, report, std::move(attachment));
+    listener_.on_report(*this, report, std::move(attachment), now());
   }
 }
 

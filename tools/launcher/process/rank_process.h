@@ -18,7 +18,7 @@ class RankProcess {
  public:
   class Listener {
    public:
-    virtual void on_report(RankProcess& process, const Report& report, Fd attachment) = 0;
+    virtual void on_report(RankProcess& process, const Report& report, Fd attachment, Time now) = 0;
     // The member has exited, and its last report has been heard.
     virtual void on_member_exit(RankProcess& process) = 0;
     // The member has failed, and its wrapper has not exited in time to give the status.

@@ -17,8 +17,6 @@ using Rejoin = RankProcess::Rejoin;
 using record::Duties;
 using record::WorldReport;
 
-static_assert(kGuardsHeadStart + kGuardsLook < record::kClockMargin);
-
 // A world whose first incarnations have all lost large packets here ends. By the third, one bad host has been set
 // aside.
 constexpr uint32_t kMostMtuMismatches = 3;
@@ -61,17 +59,33 @@ bool keeps_seats(const Record& record, record::WorldId task, Token host) {
          std::ranges::count(record.worlds.at(task).former, host, &record::Share::host) > 0;
 }
 
+// A verdict of an exit tells a rank that it need not fence the process, so it is given only where that is certain.
+std::vector<Verdict> verdicts_for(const Start& start, const Cause& cause) {
+  if (cause.kind == Cause::Kind::kNone || cause.is_final()) return {};
+  if (cause.kind == Cause::Kind::kExit && start.is_rank(cause.rank)) return {{{cause.rank, 0}, HALYARD_CAUSE_EXITED}};
+  std::vector<Rank> ranks = start.world.ranks_on(cause.host);
+  if (start.is_rank(cause.rank) && (cause.kind != Cause::Kind::kHostLost || ranks.empty())) ranks = {cause.rank};
+  if (ranks.empty()) ranks = {start.world.ranks - 1};
+  const bool is_silent = cause.kind == Cause::Kind::kHostLost || cause.kind == Cause::Kind::kVerdict;
+  std::vector<Verdict> verdicts;
+  verdicts.reserve(ranks.size());
+  for (const Rank rank : ranks)
+    verdicts.push_back({{rank, 0}, is_silent ? HALYARD_CAUSE_SILENT : HALYARD_CAUSE_UNREACHABLE});
+  return verdicts;
+}
+
 }  // namespace
 
-WorldPart::WorldPart(const Host& host, record::WorldId id, const record::Redos& redos)
+WorldPart::WorldPart(const Host& host, record::WorldId id, const record::Redos& redos, Time now)
     : host_(host),
       id_(id),
       duties_(host.token, id),
       ranks_(host.loop, host.processes, host.settings, *this,
              host.options.tasks > 0 ? std::optional(LocalTask{.number = id, .redone_at = redos.latest_date_of(id)})
-                                    : std::nullopt) {}
+                                    : std::nullopt),
+      began_(now) {}
 
-WorldPart::Run::Run(WorldPart& part, Start its_start)
+WorldPart::Run::Run(WorldPart& part, Start its_start, Time now)
     : start(std::move(its_start)),
       admission(part.host_, start, part.ranks_, part.began_, std::move(part.baseline_)),
       fault_finder(part.host_, start, part.ranks_, admission, part.duties_),
@@ -80,68 +94,51 @@ WorldPart::Run::Run(WorldPart& part, Start its_start)
       shortages(part.host_.store.count_shortages()),
       rejoining(part.host_.loop),
       time_limit(part.host_.loop),
-      start_of_output(part.host_.output.bytes_queued()) {}
+      start_of_output(part.host_.output.bytes_queued()),
+      times(part.host_.settings.failure_timeout, part.host_.settings.grace, now) {}
 
-void WorldPart::update(const Record& record, const Circumstances& circumstances) {
+void WorldPart::update(const Record& record, const Circumstances& circumstances, Time now) {
   const record::World& world = world_in(record, id_);
   keeps_seats_ = keeps_seats(record, id_, host_.token);
   is_reshaped_ = run_ && run_->start.resizings != record.resizing.count;
-  const auto follow_orders = [&] {
-    for (Duties::Order order; (order = duties_.review(record, facts(world, circumstances))) != Duties::Order::kNone;) {
-      if (order == Duties::Order::kStart) start(record);
-      if (order == Duties::Order::kEnd) close(record.ending.value_or(world.cause));
-      if (order != Duties::Order::kKill) continue;
-      for (auto& [rank, process] : ranks_.processes()) process.kill();
-      close({.kind = Cause::Kind::kConsequence, .host = host_.token});
-    }
-  };
+  if (run_ && run_->has_timed_out) run_->times.note_aborted(now);  // so its ranks get no grace, wherever it was found
   if (run_ && host_.store.count_shortages() != run_->shortages) duties_.note_lack_of_memory();
   if (circumstances.stop) ranks_.cancel_starts();
-  follow_orders();
+  follow_orders(record, circumstances, now);
   if (is_running()) {
-    advance(world);
-    tell_of_cut(record, circumstances);
-    follow_orders();
+    advance(world, now);
+    tell_of_cut(record, circumstances, now);
+    follow_orders(record, circumstances, now);
   }
   if (run_ && record.failure) run_->admission.page().move = record.ending ? 0 : world.move;
   if (run_ && !run_->start.can_restart && record.ending && record.ending->kind == Cause::Kind::kMove)
     run_->admission.page().ended_by_move = 1;
   if (run_) run_->output_rounds.update();  // groups that have lost nobody still save
   if (run_) watch_mpi(record);
-  if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances);
-  const KillDeadline kill_deadline = kill_deadline_for(record, circumstances.lease_end);
+  if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances, now);
+  const KillDeadline kill_deadline =
+      run_ ? run_->times.kill_deadline(record, circumstances.lease_end, state_of_ranks()) : KillDeadline();
   for (const auto& [rank, process] : ranks_.processes())
     host_.processes.children.set_kill_deadline(process, kill_deadline);
 }
 
-// When Duties would order a kill, if nothing changed.
-KillDeadline WorldPart::kill_deadline_for(const Record& record, Time lease_end) const {
-  if (!run_ || !record.outlives_failures() || record.ending || lease_end == kNever) return {};
-  if (!is_running() || host_.settings.failure_timeout == 0s) return {lease_end, lease_end};
-  const Time latest = record.has_tasks() ? lease_end + record::kWatchedBeyondLease : kNever;
-  if (is_watched()) return {latest, lease_end};
-  return {std::clamp(run_->watched_at + kUnleasedAfterFinalize, lease_end, latest), lease_end};
-}
-
-// Whether the ranks are about to be killed for want of a lease. A task notices nothing itself, so it is told as soon as
-// no launcher at all is heard, if it can restart and no full link explains that.
-bool WorldPart::is_cut_off(const Record& record, const Circumstances& circumstances) const {
-  const Duration unleased = now() - circumstances.lease_end;
-  if (!run_->fault_finder.is_calm()) return unleased > -kWarningOfCut;
-  if (!record.has_tasks()) return false;
-  const record::Periods periods({host_.settings.failure_timeout}, record.hosts);
+void WorldPart::follow_orders(const Record& record, const Circumstances& circumstances, Time now) {
   const record::World& world = world_in(record, id_);
-  const bool can_restart =
-      world.restarts_in_a_row < record.restarts && !record.saves_in_vain(world, {.kind = Cause::Kind::kExit});
-  return unleased > record::kWatchedBeyondLease - kWarningOfCut ||
-         (unleased > 0s && can_restart && circumstances.heard_at < now() - periods.silence &&
-          run_->congested_at < now() - 2 * kCongestionReportPeriod);
+  for (Duties::Order order;
+       (order = duties_.review(record, facts(world, circumstances, now))) != Duties::Order::kNone;) {
+    if (order == Duties::Order::kStart) start(record, now);
+    if (order == Duties::Order::kEnd) close(record.ending.value_or(world.cause), now);
+    if (order != Duties::Order::kKill) continue;
+    for (auto& [rank, process] : ranks_.processes()) process.kill();
+    close({.kind = Cause::Kind::kConsequence, .host = host_.token}, now);
+  }
 }
 
-void WorldPart::tell_of_cut(const Record& record, const Circumstances& circumstances) {
+void WorldPart::tell_of_cut(const Record& record, const Circumstances& circumstances, Time now) {
   const bool is_near = record.outlives_failures() && circumstances.lease_end != kLongAgo &&
-                       now() + kWarningOfCut + kDeadlineCheck > circumstances.lease_end;
-  run_->admission.page().cut_off = is_near && is_cut_off(record, circumstances);
+                       now + kWarningOfCut + kDeadlineCheck > circumstances.lease_end;
+  run_->admission.page().cut_off =
+      is_near && run_->times.is_cut_off(record, world_in(record, id_), circumstances, state_of_ranks(), now);
   if (is_near) cut_check_.set(kDeadlineCheckInInit, [] {});
 }
 
@@ -151,10 +148,12 @@ bool WorldPart::is_watched() const {
   }) == run_->start.ranks.size();
 }
 
+RunTimes::Ranks WorldPart::state_of_ranks() const { return {is_running(), run_->fault_finder.is_calm(), is_watched()}; }
+
 // A rank that has finalized is about to finish, and one that has been signalled may be saving in its own way.
-WorldReport::Readiness WorldPart::readiness(record::Version move) const {
+WorldReport::Readiness WorldPart::readiness(record::Version move, Time now) const {
   const bool may_be_saving = notice_ && notice_->passed_on_at != kNever && notice_->signal == SIGTERM &&
-                             now() - notice_->passed_on_at < host_.settings.grace;
+                             now - notice_->passed_on_at < host_.settings.grace;
   const auto is_busy = [&](const RankProcess& each) {
     return each.has_finalized() || (may_be_saving && !each.is_resilient()) ||
            (each.keeps_checkpoints() && (move == 0 || each.stands_for() != move));
@@ -165,11 +164,11 @@ WorldReport::Readiness WorldPart::readiness(record::Version move) const {
   if (is_writing_last_output || ranks_.count(is_busy) > 0)
     return ranks_.count(is_held_up) > 0 ? WorldReport::Readiness::kHeldUp : WorldReport::Readiness::kBusy;
   if (ranks_.count(is_held_up) > 0) return WorldReport::Readiness::kStanding;
-  const bool has_worked = keeps_checkpoints() || (run_ && now() - run_->started_at > kWorkWorthKeeping);
+  const bool has_worked = keeps_checkpoints() || (run_ && now - run_->times.started_at() > kWorkWorthKeeping);
   return has_worked ? WorldReport::Readiness::kUnsaved : WorldReport::Readiness::kIdle;
 }
 
-Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& circumstances) const {
+Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& circumstances, Time now) const {
   const size_t between = ranks_.count([](const RankProcess& each) { return each.rejoin() == Rejoin::kBetween; });
   const size_t ready = ranks_.count(
       [&](const RankProcess& each) { return each.rejoin() == Rejoin::kBetween && may_rejoin(each, world); });
@@ -180,44 +179,45 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
     return each.stage() == Stage::kWorking && !each.killed() && each.core_signal() == 0 &&
            run_->apart.contains(each.rank());
   };
-  return {
-      .has_lease = circumstances.has_lease,
-      .is_long_unleased = circumstances.is_long_unleased,
-      .has_processes = ranks_.is_starting() || between < all,
-      .watched = is_watched(),
-      .notices_silence = host_.settings.failure_timeout != 0s,
-      .has_just_finalized = is_running() && now() - run_->watched_at < kUnleasedAfterFinalize &&
-                            all + run_->ended_well == run_->start.ranks.size() && run_->fault_finder.is_calm(),
-      .is_hearing_of_cut = is_running() && host_.options.tasks > 0 && run_->admission.page().cut_off != 0 &&
-                           run_->fault_finder.is_calm() && run_->watched_at > now() - kWarningOfCut,
-      .congested = is_running() &&
-                   now() - run_->congested_at<2 * kCongestionReportPeriod, .waits_in_init = ranks_.count(is_in_init)> 0,
-      .can_start = ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
-                   has_slots && !circumstances.lacks_ports,
-      .readiness = readiness(world.move),
-      .works_apart = ranks_.count(works_apart) > 0,
-      .computes = run_ && run_->work_watch.computes(),
-      .keeps_local_file = keeps_local_file_,
-      .standstill = run_ ? run_->step_watch.standstill() : std::nullopt,
-      .still_groups = run_ ? run_->step_watch.still_groups() : StepWatch::StillGroups()};
+  return {.has_lease = circumstances.has_lease,
+          .is_long_unleased = circumstances.is_long_unleased,
+          .has_processes = ranks_.is_starting() || between < all,
+          .watched = is_watched(),
+          .notices_silence = host_.settings.failure_timeout != 0s,
+          .has_just_finalized = is_running() && run_->times.was_watched_within(kUnleasedAfterFinalize, now) &&
+                                all + run_->ended_well == run_->start.ranks.size() && run_->fault_finder.is_calm(),
+          .is_hearing_of_cut = is_running() && host_.options.tasks > 0 && run_->admission.page().cut_off != 0 &&
+                               run_->fault_finder.is_calm() && run_->times.was_watched_within(kWarningOfCut, now),
+          .congested = is_running() && run_->times.is_congested(now),
+          .waits_in_init = ranks_.count(is_in_init) > 0,
+          .can_start = ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
+                       has_slots && !circumstances.lacks_ports,
+          .readiness = readiness(world.move, now),
+          .works_apart = ranks_.count(works_apart) > 0,
+          .computes = run_ && run_->work_watch.computes(),
+          .keeps_local_file = keeps_local_file_,
+          .standstill = run_ ? run_->step_watch.standstill() : std::nullopt,
+          .still_groups = run_ ? run_->step_watch.still_groups() : StepWatch::StillGroups()};
 }
 
-void WorldPart::start(const Record& record) {
+void WorldPart::start(const Record& record, Time now) {
   const record::World& world = record.worlds.at(id_);
   std::vector<Rank> ranks = world.ranks_on(host_.token);
   const HostIndex index = world.share_of(ranks.front()).index;
   if (run_) baseline_ = run_->admission.baseline();
   run_.reset();
   run_ = std::make_unique<Run>(
-      *this, Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures(),
-                   record.restarts > 0 && record.hosts > 1 && !record.has_tasks(),
-                   std::ranges::any_of(record.cuts, [&](const record::Cut& cut) { return cut.divides(world); }),
-                   record.shape, record.resizing.count});
+      *this,
+      Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures(),
+            record.restarts > 0 && record.hosts > 1 && !record.has_tasks(),
+            std::ranges::any_of(record.cuts, [&](const record::Cut& cut) { return cut.divides(world); }), record.shape,
+            record.resizing.count},
+      now);
   is_reshaped_ = false;
   if (const Duration limit = host_.options.task_timeout; limit != 0s)
     run_->time_limit.set(limit, [this] {
       if (is_running() && run_->ended_well < run_->start.ranks.size()) run_->fault_finder.on_task_timeout();
-      run_->aborted_at = std::min(run_->aborted_at, now());  // so its ranks get no grace, wherever it was found
+      run_->has_timed_out = true;
     });
   host_.processes.spawner.set_size(world.ranks);
   if (run_->start.keeps_ports) host_.processes.spawner.reserve_ports(run_->start.ranks, host_.settings.ports);
@@ -229,7 +229,7 @@ void WorldPart::start(const Record& record) {
   }
 }
 
-void WorldPart::advance(const record::World& world) {
+void WorldPart::advance(const record::World& world, Time now) {
   run_->admission.page().move = world.move;
   run_->admission.update(duties_.may_admit());
   if (run_->admission.have_arrived()) duties_.note_phase(WorldReport::Phase::kArrived);
@@ -237,7 +237,7 @@ void WorldPart::advance(const record::World& world) {
   if (const std::optional<Rank> absent = run_->admission.awaited_in_vain())
     run_->fault_finder.on_awaited_in_vain(*absent);
   run_->work_watch.update(ranks_, world.move);
-  if (is_watched()) run_->watched_at = now();
+  if (is_watched()) run_->times.note_watched(now);
   time_rejoining(world);
   if (run_->ended_well < run_->start.ranks.size()) return;
   if (!run_->end_of_output)
@@ -270,37 +270,21 @@ void WorldPart::watch_mpi(const Record& record) {
 }
 
 // A rank that has not been let in has no error to see.
-void WorldPart::close(const Cause& cause) {
-  if (run_->closed_at != kNever) return;
-  run_->closed_at = now();
+void WorldPart::close(const Cause& cause, Time now) {
+  if (run_->times.closed_at() != kNever) return;
+  run_->times.note_closed(now);
   run_->cause = cause;
   ranks_.cancel_starts();
   run_->fault_finder.on_closed(cause);
   run_->admission.page().closed = 1;
-  run_->admission.tell_ranks(verdicts_for(cause));
-  pass_notice_on();
+  run_->admission.tell_ranks(verdicts_for(run_->start, cause));
+  pass_notice_on(now);
   for (auto& [rank, process] : ranks_.processes()) {
     if (process.rejoin() == Rejoin::kEntering) process.set_rejoin(Rejoin::kBetween);
     const bool has_begun = process.stage() >= Stage::kWelcomed || process.has_finalized() || process.member_failure();
     if (run_->start.can_restart && !cause.is_final() && !has_begun && process.rejoin() == Rejoin::kNever)
       process.kill();
   }
-}
-
-// A verdict of an exit tells a rank that it need not fence the process, so it is given only where that is certain.
-std::vector<Verdict> WorldPart::verdicts_for(const Cause& cause) const {
-  const Start& start = run_->start;
-  if (cause.kind == Cause::Kind::kNone || cause.is_final()) return {};
-  if (cause.kind == Cause::Kind::kExit && start.is_rank(cause.rank)) return {{{cause.rank, 0}, HALYARD_CAUSE_EXITED}};
-  std::vector<Rank> ranks = start.world.ranks_on(cause.host);
-  if (start.is_rank(cause.rank) && (cause.kind != Cause::Kind::kHostLost || ranks.empty())) ranks = {cause.rank};
-  if (ranks.empty()) ranks = {start.world.ranks - 1};
-  const bool is_silent = cause.kind == Cause::Kind::kHostLost || cause.kind == Cause::Kind::kVerdict;
-  std::vector<Verdict> verdicts;
-  verdicts.reserve(ranks.size());
-  for (const Rank rank : ranks)
-    verdicts.push_back({{rank, 0}, is_silent ? HALYARD_CAUSE_SILENT : HALYARD_CAUSE_UNREACHABLE});
-  return verdicts;
 }
 
 // Until the next placement is known, its rank is taken to stay.
@@ -310,14 +294,11 @@ bool WorldPart::may_rejoin(const RankProcess& process, const record::World& worl
 }
 
 // Sets each process's time to be killed, and answers those that wait for what will not come.
-void WorldPart::limit_processes(const Record& record, const record::World& world, const Circumstances& circumstances) {
+void WorldPart::limit_processes(const Record& record, const record::World& world, const Circumstances& circumstances,
+                                Time now) {
   const std::optional<Circumstances::Stop>& stop = circumstances.stop;
-  if (run_->fault_finder.was_aborted()) run_->aborted_at = std::min(run_->aborted_at, now());
-  Time deadline = stop ? stop->kill_time : kNever;
-  if (run_->aborted_at != kNever) deadline = std::min(deadline, run_->aborted_at + kAfterAbort);
-  if (!is_running() && record.outlives_failures() && !record.ending)
-    deadline = std::min(deadline, run_->closed_at + record::kGraceBeforeRestart);
-
+  if (run_->fault_finder.was_aborted()) run_->times.note_aborted(now);
+  const RunTimes::Ranks ranks = state_of_ranks();
   const Cause& cause = stop ? stop->cause : run_->cause;
   for (auto& [rank, process] : ranks_.processes()) {
     // A rank that aborts is held until now, or the news of its exit would get to the other hosts first.
@@ -325,16 +306,15 @@ void WorldPart::limit_processes(const Record& record, const record::World& world
       process.refuse(Error(HALYARD_LAUNCH_FAILED, "the job has been aborted"));
     if (!stop && circumstances.has_lease && may_rejoin(process, world)) {
       const bool is_ready = process.rejoin() == Rejoin::kBetween;
-      process.kill_at(is_ready ? kNever : run_->closed_at + host_.settings.startup_timeout);
+      process.kill_at(is_ready ? kNever : run_->times.closed_at() + host_.settings.startup_timeout);
       continue;
     }
     if (is_reshaped_ && process.rejoin() == Rejoin::kBetween) {
       process.kill();
       continue;
     }
-    if (world.move != 0 && !record.ending && process.held_up_by() == world.move) run_->went_on_at[rank] = now();
-    const bool goes_on = stop && stop->spares_groups && run_->aborted_at == kNever && run_->went_on_at.contains(rank);
-    process.kill_at(goes_on ? std::max(deadline, run_->went_on_at.at(rank) + host_.settings.grace) : deadline);
+    if (world.move != 0 && !record.ending && process.held_up_by() == world.move) run_->times.note_going_on(rank, now);
+    process.kill_at(run_->times.end_of_grace(rank, record, stop, ranks));
     if (process.stage() != Stage::kWaiting) continue;
     const halyard_cause why = cause.kind == Cause::Kind::kHostLost ? HALYARD_CAUSE_SILENT : HALYARD_CAUSE_EXITED;
     // After a peer's failure, halyard_rejoin would only try again.
@@ -343,16 +323,16 @@ void WorldPart::limit_processes(const Record& record, const record::World& world
   }
 }
 
-void WorldPart::give_notice(const Cause& notice, int signal) {
+void WorldPart::give_notice(const Cause& notice, int signal, Time now) {
   notice_ = {notice, signal};
   for (auto& [rank, process] : ranks_.processes()) process.expect_sigterm();
   const bool are_finishing = ranks_.count(&RankProcess::has_finalized) > 0;
-  if (signal != SIGTERM || !(keeps_checkpoints() || are_finishing)) pass_notice_on();
+  if (signal != SIGTERM || !(keeps_checkpoints() || are_finishing)) pass_notice_on(now);
 }
 
-void WorldPart::pass_notice_on() {
+void WorldPart::pass_notice_on(Time now) {
   if (!notice_ || notice_->passed_on_at != kNever || !run_) return;
-  notice_->passed_on_at = now();
+  notice_->passed_on_at = now;
   run_->fault_finder.on_signalled(notice_->cause);
   ranks_.signal_all(notice_->signal);
   ranks_.signal_all(SIGCONT);
@@ -364,13 +344,13 @@ void WorldPart::on_abort_notice(const AbortNotice& notice) {
     run_->fault_finder.on_abort(notice.caller.rank, notice.exit_status);
 }
 
-void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachment) {
+void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachment, Time now) {
   if (ranks_.is_set_aside(process)) return;
   const Rank rank = process.rank();
   run_->fault_finder.on_report(process, report);
   switch (report.kind) {
     case Report::Kind::kStarting:
-      if (!set_up_) set_up_ = now() - run_->started_at;
+      if (!set_up_) set_up_ = now - run_->times.started_at();
       [[fallthrough]];
     case Report::Kind::kFinalized:
       // Without MPI, one that has finalized holds up only the job's end.
@@ -386,6 +366,39 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       return run_->admission.refuse_as_overdue(process);
     case Report::Kind::kInitialized:
       return host_.output.events().record("joined {} {}", rank, run_->start.world.shown);
+    case Report::Kind::kPage:
+      run_->step_watch.on_page(rank, attachment);
+      return host_.trace.keep(attachment);
+    case Report::Kind::kApart:
+      run_->apart.insert(rank);
+      return;
+    case Report::Kind::kGoingOn:
+      run_->times.note_going_on(rank, now);
+      return;
+    case Report::Kind::kMissedHost:
+      if (run_->start.is_rank(report.rank))
+        duties_.note_silent(run_->start.world.share_of(report.rank).host,
+                            Duration(report.step) + (now - std::min(now, run_->times.closed_at())));
+      return;
+    case Report::Kind::kCongested:
+      run_->times.note_congested(now);
+      return;
+    case Report::Kind::kMtuMismatch:
+      if (std::exchange(run_->has_mtu_mismatch, true)) return;
+      ++mtu_mismatches_;
+      return run_->fault_finder.on_mtu_mismatch(
+          report.rank, mtu_mismatches_ >= kMostMtuMismatches && mtu_mismatches_ > run_->start.world.incarnation);
+    case Report::Kind::kAbort:
+      run_->aborting.insert(rank);
+      return;
+    default:
+      return on_checkpoint_report(process, report, std::move(attachment));
+  }
+}
+
+void WorldPart::on_checkpoint_report(RankProcess& process, const Report& report, Fd attachment) {
+  const Rank rank = process.rank();
+  switch (report.kind) {
     case Report::Kind::kRestoreRefused:
       return duties_.note_progress(WorldReport::Progress::kRefused);
     case Report::Kind::kGridTakesCuts:
@@ -398,25 +411,11 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       if (report.milestone == Milestone::kRestored) duties_.note_progress(WorldReport::Progress::kRestored);
       if (report.milestone == Milestone::kStepping) duties_.note_progress(WorldReport::Progress::kStepping);
       return host_.output.events().record("{} {} {}", name_of(report.milestone), rank, report.step);
-    case Report::Kind::kPage:
-      run_->step_watch.on_page(rank, attachment);
-      return host_.trace.keep(attachment);
     case Report::Kind::kStoreRequest:
       if (attachment && !ranks_.pmi().has_aborted(rank)) on_store_request(process, std::move(attachment));
       return;
-    case Report::Kind::kApart:
-      run_->apart.insert(rank);
-      return;
-    case Report::Kind::kGoingOn:
-      run_->went_on_at[rank] = now();
-      return;
     case Report::Kind::kAwaitsOutput:
       return run_->output_rounds.on_wanted();
-    case Report::Kind::kMissedHost:
-      if (run_->start.is_rank(report.rank))
-        duties_.note_silent(run_->start.world.share_of(report.rank).host,
-                            Duration(report.step) + (now() - std::min(now(), run_->closed_at)));
-      return;
     case Report::Kind::kShortOfMemory:
       return duties_.note_lack_of_memory();
     case Report::Kind::kFileInDoubt:
@@ -427,17 +426,6 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       return;
     case Report::Kind::kKeepsLocalFile:
       keeps_local_file_ = true;
-      return;
-    case Report::Kind::kCongested:
-      run_->congested_at = now();
-      return;
-    case Report::Kind::kMtuMismatch:
-      if (std::exchange(run_->has_mtu_mismatch, true)) return;
-      ++mtu_mismatches_;
-      return run_->fault_finder.on_mtu_mismatch(
-          report.rank, mtu_mismatches_ >= kMostMtuMismatches && mtu_mismatches_ > run_->start.world.incarnation);
-    case Report::Kind::kAbort:
-      run_->aborting.insert(rank);
       return;
     default:
       return;

@@ -1,4 +1,5 @@
 // This host's part of one world. It looks only at the present record, and does to its ranks what record::Duties says.
+// It reads no clock, and leaves what follows from the time to RunTimes.
 #pragma once
 
 #include "bootstrap/abort_notice.h"
@@ -7,34 +8,16 @@
 #include "launcher/watch/work_watch.h"
 #include "launcher/world/fault_finder.h"
 #include "launcher/world/output_rounds.h"
+#include "launcher/world/run_times.h"
 
 namespace halyard::launcher {
 
-// What a launcher knows beside the record.
-struct Circumstances {
-  // No rank is to start any more, and those that are left at `kill_time` are to be killed.
-  struct Stop {
-    Cause cause;
-    Time kill_time = kNever;
-    bool spares_groups = true;  // a rank's grace begins again whenever it reports that it is going on
-  };
-
-  Time lease_end = kLongAgo;
-  bool has_lease = false;
-  bool is_long_unleased = false;  // as in Duties::Facts
-  bool has_input = true;          // rank 0 need not wait for a copy of it
-  std::optional<Stop> stop;
-  bool awaits_vote = false;  // of a spare, without which the job could lose no host; or one that is to fill a gap
-  Time heard_at = kLongAgo;  // from any other launcher
-  bool lacks_ports = false;  // as in HostReport
-};
-
 class WorldPart final : LocalRanks::Listener {
  public:
-  WorldPart(const Host& host, record::WorldId id, const record::Redos& redos);
+  WorldPart(const Host& host, record::WorldId id, const record::Redos& redos, Time now);
 
   // To be called after each pass of the loop, and for each version of the record.
-  void update(const Record& record, const Circumstances& circumstances);
+  void update(const Record& record, const Circumstances& circumstances, Time now);
   const record::WorldReport* report() const { return duties_.report(); }
   // A task gives back its slots once it has no process here, and is to start none.
   void free_slots() {
@@ -44,7 +27,7 @@ class WorldPart final : LocalRanks::Listener {
   bool is_over() const { return !report() && ranks_.empty(); }
 
   // The machine is about to go. Ranks that keep no checkpoints get its signal now, and the others once they have saved.
-  void give_notice(const Cause& notice, int signal);
+  void give_notice(const Cause& notice, int signal, Time now);
   void on_abort_notice(const AbortNotice& notice);
   // As in LauncherPage.
   void set_suspended(bool suspended) {
@@ -60,7 +43,7 @@ class WorldPart final : LocalRanks::Listener {
  private:
   // The incarnation that was last started here.
   struct Run {
-    Run(WorldPart& part, Start its_start);
+    Run(WorldPart& part, Start its_start, Time now);
 
     const Start start;
     Admission admission;
@@ -80,13 +63,9 @@ class WorldPart final : LocalRanks::Listener {
     std::map<uint64_t, uint32_t> job_of_object;
     std::set<Rank> aborting;  // and waiting for an answer
     std::set<Rank> apart;     // these have made groups that are not the whole job
-    std::map<Rank, Time> went_on_at;
-    const Time started_at = now();
-    Time watched_at = kLongAgo;  // most recently
-    Time congested_at = kLongAgo;
+    RunTimes times;
+    bool has_timed_out = false;
     bool has_mtu_mismatch = false;
-    Time closed_at = kNever;
-    Time aborted_at = kNever;
     Cause cause;  // of the closing, as far as it was known then
   };
   struct Notice {
@@ -97,24 +76,24 @@ class WorldPart final : LocalRanks::Listener {
 
   bool is_running() const { return duties_.state() == record::Duties::State::kRunning; }
   bool is_watched() const;
-  record::WorldReport::Readiness readiness(record::Version move) const;
-  record::Duties::Facts facts(const record::World& world, const Circumstances& circumstances) const;
-  KillDeadline kill_deadline_for(const Record& record, Time lease_end) const;
-  bool is_cut_off(const Record& record, const Circumstances& circumstances) const;
-  void tell_of_cut(const Record& record, const Circumstances& circumstances);
-  void start(const Record& record);
-  void advance(const record::World& world);
+  RunTimes::Ranks state_of_ranks() const;
+  record::WorldReport::Readiness readiness(record::Version move, Time now) const;
+  record::Duties::Facts facts(const record::World& world, const Circumstances& circumstances, Time now) const;
+  void follow_orders(const Record& record, const Circumstances& circumstances, Time now);
+  void tell_of_cut(const Record& record, const Circumstances& circumstances, Time now);
+  void start(const Record& record, Time now);
+  void advance(const record::World& world, Time now);
   void time_rejoining(const record::World& world);
   void watch_mpi(const Record& record);
-  void close(const Cause& cause);
-  std::vector<Verdict> verdicts_for(const Cause& cause) const;
-  void pass_notice_on();
-  void limit_processes(const Record& record, const record::World& world, const Circumstances& circumstances);
+  void close(const Cause& cause, Time now);
+  void pass_notice_on(Time now);
+  void limit_processes(const Record& record, const record::World& world, const Circumstances& circumstances, Time now);
   bool may_rejoin(const RankProcess& process, const record::World& world) const;
+  void on_checkpoint_report(RankProcess& process, const Report& report, Fd attachment);
   void on_store_request(const RankProcess& process, Fd socket);
   void on_endpoint(RankProcess& process, const Fd& pidfd);
 
-  void on_report(RankProcess& process, const Report& report, Fd attachment) override;
+  void on_report(RankProcess& process, const Report& report, Fd attachment, Time now) override;
   void on_member_exit(RankProcess& process) override;
   void on_lingering_wrapper(RankProcess& process) override { run_->fault_finder.on_lingering_wrapper(process); }
   void on_long_stop(RankProcess& process) override { run_->fault_finder.on_long_stop(process); }
@@ -131,7 +110,7 @@ class WorldPart final : LocalRanks::Listener {
   const record::WorldId id_;
   record::Duties duties_;
   LocalRanks ranks_;
-  Time began_ = now();
+  Time began_;
   mesh::SharedBaseline baseline_;   // on its way from one run to the next
   std::unique_ptr<Run> run_;        // there is one whenever there is a process
   uint32_t mtu_mismatches_ = 0;     // incarnations that have had one here
