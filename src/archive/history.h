@@ -29,8 +29,9 @@ struct Rival {
 
 class History {
  public:
+  History() = default;
   // The latest id comes first.
-  explicit History(std::vector<Held> held = {}, std::optional<Label> noted_choice = {})
+  History(std::vector<Held> held, std::optional<Label> noted_choice)
       : held_(std::move(held)), noted_choice_(std::move(noted_choice)) {}
   Bytes encode() const;
   static History decode(ByteView bytes);
