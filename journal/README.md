@@ -14,6 +14,7 @@ describe the old one, which commit d20d084 has.
 | [the-record](the-record.md) | How do the launchers agree, when no rank is alive? |
 | [restart-at-size](restart-at-size.md) | How long does a restart take on 1,000 machines, and why do keepers carry the calls? |
 | [restart-timeline](restart-timeline.md) | Where do a restart and a save spend their time, and which waits can overlap? |
+| [fewer-rounds](fewer-rounds.md) | Which of a restart's twelve rounds can go, and what does each gain? |
 | [restarts](restarts.md) | How does a host restart its ranks, and what does that cost? |
 | [deleting-recovery-in-place](deleting-recovery-in-place.md) | What went from the library? |
 | [removed-tests](removed-tests.md) | Which tests went, and are their ports as strict? |

@@ -37,7 +37,7 @@ No outside user has tried `--balance` since its policy changed, nor the archive,
 - [Large saves](large-saves.md#on-a-quiet-machine): a GiB is saved in 3.3 s, where the aim is 2. Saves to disks are not compressed, which would halve them.
 - [Rebuilding](waves.md) 1 GiB takes 2.1 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
 - The model of 10,000 hosts leaves out processor time and the table of endpoints.
-- `WorldPart` and `Shutdown` still read the clock.
+- [A restart has eight rounds](fewer-rounds.md), which has not been timed at size. The record's simulator has no real `WorldPart`.
 
 ## Other shapes
 
