@@ -32,6 +32,10 @@ if(HALYARD_SANITIZE)
   add_link_options(${sanitize})
   # GCC warns that its thread sanitizer ignores fences. Ours order accesses between processes, which it cannot see.
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
+  # With a sanitizer GCC also suspects uninitialized values inside its own <regex>.
+  if(HALYARD_WERROR)
+    add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-error=maybe-uninitialized>)
+  endif()
 endif()
 if(HALYARD_SANITIZE MATCHES thread)
   add_library(sanitizer_options OBJECT ${CMAKE_CURRENT_LIST_DIR}/thread_sanitizer.c)
