@@ -168,6 +168,9 @@ The commits just before and after it ran in turn on a fresh machine, three times
 
 So it takes 13% off the launchers' time, and not a fifth. The gain until it is saved is within the noise.
 
+In one profile since, on a busy Zen 5 with 309 MB a rank, the checksums' loop was the largest single item, at about a sixth of the launchers' time. It is the first reader of a part and of each piece, so we think that it waits for memory, and that a faster hash would only pass that on.
+No copy was above a tenth. Nothing more was tried, since runs of one build differ by more than any of these could gain.
+
 **Do long pieces harm a poor link?** The window bounds what is in flight, and is as it was, so no queue grows. Three hosts in namespaces saved 33 MiB each as copies, which is enough for pieces of 1 MiB. These are six saves in three jobs of each build.
 
 | Until it is saved, s | Before | After |

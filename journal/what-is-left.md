@@ -46,7 +46,7 @@ No outside user has tried `--balance` since its policy changed, nor the archive,
 
 ## Checkpoints
 
-- The store simulator's `Life` seed 203000063 [keeps a partial save](who-owns-a-file.md#what-is-left) that it cannot prove unfinished. That costs only room.
+- The store simulator's `Life` seeds 203000063 and 310904022 each [keep a partial save](who-owns-a-file.md#what-is-left) that it cannot prove unfinished. That costs only room.
 
 ## Tests that are weaker, or cover less
 

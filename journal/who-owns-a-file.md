@@ -93,6 +93,7 @@ A report names the open runs that it answers for, or a stale one could count a d
 - Seed 203000063 of `Life`, one of 764 more, keeps a partial save for good. One of three holders was lost, and it was a keeper, while another keeper held no shards. So most keepers were here, but the receipts name only one of them.
   Counting the other is no proof, since a keeper that holds nothing writes no intent of a later layout.
   It and the lost keeper could have committed that save on other disks, and these would look the same. Removing only these disks' files would be safe. But a settled save goes from any disk that comes later, so that needs a second rule of removal, which was not built.
+- Seed 310904022 keeps one too, after a job resumed with five of seven disks. It is the only failure in 20,000 new seeds of `Life`, `Places`, `Cluster` and `Resizing`, and fails without the table of states as well. The save had nine holders under a newer layout, and three of those never came back, where two may be lost. So it may have been committed, and keeping it is right: the judge demands too much there, and was left as it is.
 - A task's further step on a late spare only draws a warning.
 - An inner object's files stay if they were upgraded from format 3, or if the loop directly around it never saves.
 
