@@ -21,7 +21,7 @@ It works under any launcher, user and kernel, and a step that opens nothing make
 Each wrapper only describes the file: a read goes into a table with no lock, and a write into a memory file in append mode, which children reach through `/proc`. A save reads that log. So it is safe after `fork` and in a signal handler.
 Children that are alive at a save are also looked at in `/proc`, since one may have been handed its descriptor.
 
-**Not seen:** a static program, a bare system call, and a child with no `LD_PRELOAD` that has ended by the save. [Libraries that are loaded late](bugs/snapshots-that-another-clears.md#the-testers-other-gaps) now are.
+**Not seen:** [some of what a static program does](bugs/totals-and-static-children.md#a-static-child), a bare system call, and a child with no `LD_PRELOAD` that has ended by the save. [Libraries that are loaded late](bugs/snapshots-that-another-clears.md#the-testers-other-gaps) now are.
 
 ## Judging
 
@@ -39,7 +39,7 @@ Knowing of a file is the easy half. These right programs must not be blamed, and
 "Older than the restart" was first measured from the process's start. A test failed once, and the likely cause is that the old rank's last write fell in the same tick of the files' clock. A new rank can also start before the old ones end.
 So it is now the first tick after the first restore, for which a restart waits up to 4 ms.
 
-**What has no fix.** A step that reads a total from a file and writes it back makes the calls of one that sets a key in a table of results, which is right. A set-up that appends a line at each start makes those of a log of the starts.
+**What has no fix.** [Some totals](bugs/totals-and-static-children.md) that a step reads and writes back look like a table of results, which is right. A set-up that appends a line at each start makes those of a log of the starts.
 
 **A better default for logs of events?** Several scripts of older bugs now end with 65, since their ranks share a log by `open(O_WRONLY | O_APPEND)` and `write`. A program that appends its results so makes the very same calls,
 and has lines twice. Only the lack of `O_CREAT` sets those scripts apart, which says nothing of whether the lines matter. So they keep needing `HALYARD_IGNORE_FILES`.

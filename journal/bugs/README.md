@@ -12,6 +12,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A restart spoils a file whose writer is static, or that a step reads and writes anew](files-at-a-restart.md#files-that-no-save-saw)
 - [One rank cleared the snapshots of the others, and other gaps in the watch on files](snapshots-that-another-clears.md)
 - [Rows that steps add to a database or an archive came twice](rows-that-steps-add.md)
+- [Totals, static children and Fortran's pipes were wrong](totals-and-static-children.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
 - [With gfortran 15 and later, an array's allocatable components go unseen](fortran-newer-compilers.md)

@@ -54,4 +54,4 @@ a profile had three quarters of the time in the search. The notes now use a desc
 
 **The search has since been deleted.** [A program now declares such a file](../files-go-back.md), or the job names it. So it is with a static Fortran runtime and no `use halyard`: `streams.files.*` and `fortran.Output`.
 
-**Open.** A named pipe that Fortran has open for both directions is not flushed if its reader could also write, since it then looks like the program's input: `known_bug.fortran.TwoWayReaderOfAPipe`. Open it with `action='write'`.
+A named pipe that Fortran has open for both directions [came later](totals-and-static-children.md#a-fortran-named-pipe).

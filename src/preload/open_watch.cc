@@ -23,9 +23,12 @@ constinit std::atomic<void (*)()> load_watcher = nullptr;
 
 void seen(int descriptor, Opening::How how) {
   if (ranks_log.descriptor < 0) return;
+  if (how == Opening::How::kWritableOrNew) how = Opening::How::kWritable;
   if (is_reader_of_stale_file(descriptor, how)) how = Opening::How::kReadTooSoon;
   if (how != Opening::How::kRead) with_opening(descriptor, how, [](const auto& entry) { ranks_log.add(entry); });
 }
+
+const OpenLog* current_log() { return ranks_log.descriptor < 0 ? nullptr : &ranks_log; }
 
 int for_child(bool has_32_bits, char* const* given, auto use) {
   return has_32_bits ? without_preloaded_library(given, use) : use(given);

@@ -106,6 +106,12 @@ class FromFortran(Compiled):
                 for name in self.NAMES:
                     (self.folder / name).unlink()
 
+    def test_a_number_that_steps_write_over_is_named_only_if_they_read_it(self) -> None:
+        status, errors = self.run_program("files_total", "writes")
+        self.assertEqual((status, self.folder.joinpath("report").read_text().strip()), (0, "89"), errors)
+        status, errors = self.run_program("files_total", "reads")
+        self.assertEqual((status, "the file 'report' may count the repeated steps twice" in errors), (IN_DOUBT, True), errors)
+
     def test_none_is_named_if_each_step_writes_it_anew(self) -> None:
         status, errors = self.run_program("files_units", "anew", 5, 18, 57)
         self.assertEqual((status, "the file" in errors), (0, False), errors)

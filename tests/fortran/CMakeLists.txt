@@ -115,8 +115,6 @@ if(TARGET halyard_fortran)
   target_compile_definitions(fortran_static_kernels_caller PRIVATE KERNEL=NULL)
   target_link_libraries(fortran_static_kernels_caller PRIVATE halyard ${CMAKE_DL_LIBS})
   target_link_options(fortran_static_kernels_caller PRIVATE -static-libgfortran LINKER:--export-dynamic-symbol=write_sample)
-  halyard_known_bug(fortran.TwoWayReaderOfAPipe SHOWS ": output is missing" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
-                    TRIGGER TwoWayReaderOfAPipe CONTROL TwoWayReaderOfAPipe.control)
   halyard_python_tests(fortran compiling_test.py Compiling)
   set_tests_properties(fortran.Compiling PROPERTIES ENVIRONMENT_MODIFICATION
                        "FC=set:${CMAKE_Fortran_COMPILER};MODULES=set:${PROJECT_BINARY_DIR}/modules")

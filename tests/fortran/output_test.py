@@ -82,16 +82,19 @@ class Output(unittest.TestCase):
         return subprocess.run([test_program("fortran_troubled_output"), how], cwd=self.folder, stdout=subprocess.PIPE, text=True,
                               timeout=60).stdout
 
-    def test_a_named_pipe_is_flushed_only_if_the_program_writes_it(self):
+    def test_a_named_pipe_is_flushed_only_if_the_program_writes_it(self, reader=os.O_RDONLY):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         ends = []
-        for name, access in ("input", os.O_RDWR), ("output", os.O_RDONLY):
+        for name, access in ("input", os.O_RDWR), ("output", reader):
             os.mkfifo(folder / name)
             ends.append(os.open(folder / name, access | os.O_NONBLOCK))
             self.addCleanup(os.close, ends[-1])
         os.write(ends[0], b"abcd")
         ended = subprocess.run([test_program("fortran_troubled_output"), "pipes"], cwd=folder, stdout=subprocess.PIPE, timeout=60)
         self.assertEqual((ended.stdout, os.read(ends[1], 9)), (b"abcd\n", b"ab"))
+
+    def test_so_it_is_if_its_reader_could_also_write(self):
+        self.test_a_named_pipe_is_flushed_only_if_the_program_writes_it(os.O_RDWR)
 
     def test_a_wrapper_that_holds_the_programs_input_is_no_reader_of_its_output(self):
         folder = self.enterContext(tempfile.TemporaryDirectory())

@@ -64,6 +64,10 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kAddedAgain:
       return "may have rows or members of the repeated steps twice, since those have added to it again; have each step "
              "set a row of its own, and declare the file with halyard_file_add";
+    case kCountedAgain:
+      return "may count the repeated steps twice, since one has read it and written larger numbers back; keep the "
+             "total "
+             "in the checkpoint, and only write it to the file";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }
@@ -91,7 +95,7 @@ Bytes FileNotes::encode() const {
     writer.put(uint64_t{by_name.size()});
     for (const auto& [name, value] : by_name) writer.put_text(name), writer.put(value);
   };
-  put_all(files), put_all(doubts), writer.put(saved_at);
+  put_all(files), put_all(doubts), writer.put(saved_at), writer.put(saved_before);
   return std::move(writer).seal(kNotesMagic, 1);
 }
 
@@ -108,6 +112,7 @@ std::optional<FileNotes> FileNotes::decode(ByteView bytes) {
   get_all(notes.files), get_all(notes.doubts);
   if (reader->has_overrun()) return std::nullopt;
   notes.saved_at = reader->get<int64_t>();  // early notes have none
+  notes.saved_before = reader->get<int64_t>();
   return notes;
 }
 

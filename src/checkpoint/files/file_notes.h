@@ -77,6 +77,7 @@ enum class FileDoubt : uint32_t {
   kReadTooSoon,
   kCleared,
   kAddedAgain,
+  kCountedAgain,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);
@@ -87,7 +88,8 @@ struct FileNotes {
   bool is_of_step_call = false;  // so all that was written before that call is in the files
   std::map<std::string, FileNote> files;
   FileDoubts doubts;
-  int64_t saved_at = 0;  // in nanoseconds, by the clock that dates files
+  int64_t saved_at = 0;      // in nanoseconds, by the clock that dates files
+  int64_t saved_before = 0;  // by the exact one, so that no saved step has given a file a later date
 
   // Its size does not depend on the digests.
   Bytes encode() const;

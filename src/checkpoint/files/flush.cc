@@ -23,6 +23,7 @@
 #include "checkpoint/files/descriptor_facts.h"
 #include "checkpoint/files/loaded_code.h"
 #include "checkpoint/files/unit_flush.h"
+#include "checkpoint/files/watched_units.h"
 #include "checkpoint/session/thresholds.h"
 
 // glibc exports the list of its streams, but no header declares it any more.
@@ -110,12 +111,13 @@ bool is_read_by_another_process(const std::filesystem::path& pipe) {
 }
 
 // Fortran opens for both directions unless it is told which, and a flush of a unit that reads a pipe would drop what
-// it has read ahead. So the other end must show that this one writes.
+// it has read ahead. So its statements, or else the other end, must show that this one writes.
 bool is_written_pipe(const Output& pipe) {
   if (pipe.descriptor <= STDERR_FILENO || !S_ISFIFO(pipe.facts.st_mode)) return false;
   if (file_behind(pipe.descriptor) == file_behind(STDOUT_FILENO)) return true;
   const std::filesystem::path name = name_of_pipe(pipe.descriptor);
-  return !name.empty() && ((pipe.flags & O_ACCMODE) == O_WRONLY || is_read_by_another_process(name));
+  return !name.empty() && ((pipe.flags & O_ACCMODE) == O_WRONLY || is_pipe_that_a_unit_writes(pipe.descriptor) ||
+                           is_read_by_another_process(name));
 }
 
 bool is_own_unnamed_pipe(const Output& pipe) {

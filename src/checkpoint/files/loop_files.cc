@@ -46,7 +46,9 @@ void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved
   for (const auto& [member, bytes] : saved) {
     std::optional<FileNotes> notes = FileNotes::decode(bytes);
     if (!notes) continue;
-    if (!found_.notes) found_.notes = FileNotes{.is_of_step_call = notes->is_of_step_call, .saved_at = notes->saved_at};
+    if (!found_.notes)
+      found_.notes = FileNotes{
+          .is_of_step_call = notes->is_of_step_call, .saved_at = notes->saved_at, .saved_before = notes->saved_before};
     merge_notes(notes->files, found_.notes->files);
     found_.notes->doubts.merge(notes->doubts);
   }

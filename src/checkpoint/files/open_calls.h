@@ -44,7 +44,20 @@ namespace halyard::checkpoint {
 
 // A regular file as it was just after such a call.
 struct Opening {
-  enum class How : uint32_t { kRead, kWritable, kAppending, kEmptied, kCut, kRemoved, kReadTooSoon };
+  enum class How : uint32_t {
+    kRead,
+    kWritable,
+    kAppending,
+    kEmptied,
+    kCut,
+    kRemoved,
+    kReadTooSoon,
+    kWritableOrNew,  // so it is not opened for its bytes. It is logged as kWritable.
+    kBytes,          // in place of a path, see Totals
+    kProgram,        // that cannot be watched, see UnwatchedChildren
+    kArgument,       // of that
+    kNearby,         // in its folder
+  };
 
   How how{};
   uint32_t path_bytes = 0;
@@ -65,7 +78,8 @@ inline int64_t nanoseconds_of(timespec time) { return time.tv_sec * 1'000'000'00
 inline Opening::How how_of(int flags) {
   using enum Opening::How;
   if ((flags & O_ACCMODE) == O_RDONLY) return kRead;
-  return (flags & (O_TRUNC | O_EXCL)) != 0 ? kEmptied : (flags & O_APPEND) != 0 ? kAppending : kWritable;
+  if ((flags & (O_TRUNC | O_EXCL)) != 0) return kEmptied;
+  return (flags & O_APPEND) != 0 ? kAppending : (flags & O_CREAT) != 0 ? kWritableOrNew : kWritable;
 }
 
 inline Opening::How how_of(const char* mode) {
@@ -180,6 +194,19 @@ struct OpenLog {
   int descriptor = -1;
   uint64_t inode = 0;
 
+  // By this bit of its mode, the rank asks for a list of the next unwatched child's folder.
+  static constexpr mode_t kAsking = S_ISVTX;
+  bool take_request() const {
+    char link[40];
+    put_link(link);
+    struct stat facts {};
+    return stat(link, &facts) == 0 && facts.st_ino == inode && facts.st_nlink == 0 && (facts.st_mode & kAsking) != 0 &&
+           chmod(link, facts.st_mode & ACCESSPERMS) == 0;
+  }
+  void put_link(char* link) const {
+    put_text_and_number(put_text_and_number(link, "/proc/", rank_process), "/fd/", descriptor);
+  }
+
   // The descriptor has not outlived an exec, and the program may have closed it. A limit on files' sizes would kill.
   template <size_t kRoom>
   void add(const OpeningAndPath<kRoom>& entry) const {
@@ -193,7 +220,7 @@ struct OpenLog {
     if (syscall(SYS_fstat, descriptor, &facts) == 0 && is_the_log())
       return static_cast<void>(syscall(SYS_write, descriptor, &entry, bytes));
     char link[40];
-    put_text_and_number(put_text_and_number(link, "/proc/", rank_process), "/fd/", descriptor);
+    put_link(link);
     if (stat(link, &facts) != 0 || !is_the_log()) return;
     if (const long log = syscall(SYS_openat, AT_FDCWD, link, O_WRONLY | O_APPEND | O_CLOEXEC); log >= 0)
       syscall(SYS_write, log, &entry, bytes), syscall(SYS_close, log);

@@ -60,8 +60,22 @@ OpeningSlot* slot_of(uint64_t key, const Opening* first) {
   return nullptr;
 }
 
+const OpenLog* current_log() {
+  if (const ForChildren* const logging = for_children) return &logging->log;
+  return for_forks && for_forks->has_log ? &for_forks->log : nullptr;
+}
+
+[[gnu::noinline]] void log_bytes(const OpenLog& log, int descriptor, const Opening& opening) {
+  OpeningAndPath<kLongestTotalBytes> entry{opening, {}};
+  const long bytes = syscall(SYS_pread64, descriptor, entry.path, sizeof entry.path, 0L);
+  entry.opening.how = Opening::How::kBytes, entry.opening.path_bytes = static_cast<uint32_t>(bytes);
+  if (bytes > 0) log.add(entry);
+}
+
 void seen(int descriptor, Opening::How how) {
   using enum Opening::How;
+  const bool is_for_its_bytes = how == kRead || how == kWritable;
+  if (how == kWritableOrNew) how = kWritable;
   with_opening(descriptor, how, [=](auto& entry) {
     const ForChildren* const logging = for_children;
     Opening& opening = entry.opening;
@@ -76,10 +90,13 @@ void seen(int descriptor, Opening::How how) {
         may_be_read || !is_past_set_up ? slot_of(key_of_path({entry.path, opening.path_bytes}), &opening) : nullptr;
     if (slot && opening.has_no_old_bytes()) slot->was_emptied = true;
     if (slot && how == kCut) slot->was_cut = true;
-    if (how == kRead) return;
-    if (const uint32_t going = goings_back;
-        slot && how == kWritable && opening.is_container && slot->measured_in.exchange(going) != going)
-      opening.blank_bytes = Fill::of(descriptor, opening.length).blank_bytes;
+    const uint32_t going = goings_back;
+    const bool is_small = is_for_its_bytes && opening.length <= kLongestTotalBytes;
+    const bool is_measured =
+        slot && (is_small || (how == kWritable && opening.is_container)) && slot->measured_in.exchange(going) != going;
+    if (is_measured && is_small && logging) log_bytes(logging->log, descriptor, opening);
+    if (is_measured && opening.is_container) opening.blank_bytes = Fill::of(descriptor, opening.length).blank_bytes;
+    if (how == kRead && !is_measured) return;
     if (logging && (is_past_set_up || std::cmp_not_equal(getpid(), logging->log.rank_process))) logging->log.add(entry);
     if (!logging && for_forks && for_forks->has_log) for_forks->log.add(entry);
   });
@@ -174,6 +191,8 @@ auto diversions() {
                     of_fortran("_gfortran_st_close", close_watched_unit, &real_close_unit),
                     Diversion{"write", reinterpret_cast<void*>(write_for_unit),
                               reinterpret_cast<void**>(&real_write_for_unit), "libgfortran.so.5", true},
+                    of_fortran("_gfortran_st_read", read_watched_unit, &real_read_unit),
+                    of_fortran("_gfortran_st_write", write_watched_unit, &real_write_unit),
                     HALYARD_OPEN_CALLS(LIST_CALL) HALYARD_EXEC_CALLS(LIST_CALL) STAT_CALLS(LIST_CALL)};
 }
 #undef DEFINE_CALL
@@ -254,6 +273,21 @@ void on_stale_read(StaleReadHandler* handler) { stale_read_handler = handler; }
 void on_length(LengthHandler* handler) { length_handler = handler; }
 
 void measure_next_openings() { ++goings_back; }
+
+void on_first_read(int descriptor) {
+  const OpenLog* const log = current_log();
+  if (!log || goings_back == 0) return;
+  with_opening(descriptor, Opening::How::kRead, [&](const auto& entry) {
+    if (entry.opening.length <= kLongestTotalBytes) log_bytes(*log, descriptor, entry.opening), log->add(entry);
+  });
+}
+
+void ask_for_next_unwatched_folder() {
+  struct stat facts {};
+  if (const OpenLog* const log = current_log();
+      log && fstat(log->descriptor, &facts) == 0 && facts.st_ino == log->inode)
+    fchmod(log->descriptor, facts.st_mode | OpenLog::kAsking);
+}
 
 void leave_children_alone() { preloads = false; }
 

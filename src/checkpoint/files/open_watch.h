@@ -40,8 +40,13 @@ void on_stale_read(StaleReadHandler* handler);
 using LengthHandler = std::optional<uint64_t>(uint64_t device, uint64_t inode);
 void on_length(LengthHandler* handler);
 
-// Each container's next opening for writing in this process gets its `blank_bytes`.
+// Each container's next opening for writing in this process gets its `blank_bytes`, and each small file's next reading
+// is logged with its bytes.
 void measure_next_openings();
+// Fortran opens a file in the same way whether or not it will read it.
+void on_first_read(int descriptor);
+// See UnwatchedChildren.
+void ask_for_next_unwatched_folder();
 
 // One thread at a time calls the rest. From the first on, new children log their openings for writing. From the second
 // on, this process does so too.

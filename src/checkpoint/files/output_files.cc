@@ -219,21 +219,34 @@ bool OutputFiles::is_undeclared(const std::string& name) const {
 
 void OutputFiles::take_log() {
   watch_opens_of_new_code();
-  take_openings([&](const Opening& opening, const std::string& path) {
-    const std::string name = name_of_resolved_file(path);
-    if (opening.how == Opening::How::kReadTooSoon) return doubts_.add(name, FileDoubt::kReadTooSoon);
-    struct stat facts {};
-    facts.st_dev = opening.device, facts.st_ino = opening.inode;
-    if (opening.has_no_old_bytes() && emptied_.size() < kMostFirstOpenings) emptied_.insert(name);
-    if (restores_ == 0 || !is_undeclared(name) || is_no_output(path) || is_inherited(facts)) return;
-    step_files_.on_opening(name, opening, !loops_.empty(), {watch_.restored_at(), restored_save_at_}, doubts_.all());
-    const std::optional<FirstOpening> first = opening.blank_bytes ? first_opening_of(path) : std::nullopt;
-    const bool is_first_set_up = first && incarnation_ == first_incarnation_;
-    const int64_t written_at = is_first_set_up ? first->written_at : opening.written_at;
-    containers_.on_opening(name, opening,
-                           !loops_.empty() && !(is_first_set_up && first->was_emptied) &&
-                               written_at > restored_save_at_ && written_at < watch_.restored_at());
-  });
+  take_openings([&](const Opening& opening, const std::string& path) { on_opening(opening, path); });
+}
+
+void OutputFiles::on_opening(const Opening& opening, const std::string& path) {
+  using enum Opening::How;
+  if (opening.how == kBytes) return repeats_ ? repeats_->totals.on_bytes(opening, path) : void();
+  if (opening.how == kProgram) return repeats_ ? repeats_->children.on_program(path) : void();
+  const std::string name = name_of_resolved_file(path);
+  if (opening.how == kReadTooSoon) return doubts_.add(name, FileDoubt::kReadTooSoon);
+  const bool is_guess = opening.how == kArgument || opening.how == kNearby;
+  if (!is_guess && opening.has_no_old_bytes() && emptied_.size() < kMostFirstOpenings) emptied_.insert(name);
+  struct stat facts {};
+  facts.st_dev = opening.device, facts.st_ino = opening.inode;
+  if (restores_ == 0 || !is_undeclared(name) || is_no_output(path) || is_inherited(facts)) return;
+  const auto is_of_lost_steps = [&](int64_t time) { return time > restored_save_at_ && time < watch_.restored_at(); };
+  if (repeats_ && is_guess && is_of_lost_steps(opening.written_at)) repeats_->children.on_file(name, opening);
+  if (is_guess) return;
+  if (repeats_)
+    repeats_->totals.on_opening(name, opening,
+                                is_of_lost_steps(opening.written_at) && opening.written_at > restored_save_before_);
+  if (opening.how == kRead) return;
+  if (repeats_) repeats_->children.leave_out(name);
+  step_files_.on_opening(name, opening, !loops_.empty(), {watch_.restored_at(), restored_save_at_}, doubts_.all());
+  const std::optional<FirstOpening> first = opening.blank_bytes ? first_opening_of(path) : std::nullopt;
+  const bool is_first_set_up = first && incarnation_ == first_incarnation_;
+  containers_.on_opening(name, opening,
+                         !loops_.empty() && !(is_first_set_up && first->was_emptied) &&
+                             is_of_lost_steps(is_first_set_up ? first->written_at : opening.written_at));
 }
 
 void OutputFiles::begin_watch(const Agent& agent) {
@@ -283,10 +296,10 @@ void OutputFiles::enter_loop(uint64_t loop, bool restores) {
   end_set_up(), take_log();
   if (restores_ == 0) first_incarnation_ = incarnation_ = world_incarnation;
   if (std::exchange(incarnation_, world_incarnation) != incarnation_)
-    step_files_ = {}, containers_ = {}, restored_save_at_ = 0;
+    step_files_ = {}, containers_ = {}, restored_save_at_ = restored_save_before_ = 0;
   const int64_t restored_before = watch_.restored_at();
   watch_.enter_loop(restores);
-  if (watch_.restored_at() != restored_before) measure_next_openings(), awaits_openings_ = true;
+  if (watch_.restored_at() != restored_before) measure_next_openings(), awaits_openings_ = true, repeats_.reset();
   loops_[loop] = {std::this_thread::get_id()};
   require_loops_in_one_thread(false);
   has_failed_ = is_finalized_ = false;
@@ -306,6 +319,7 @@ uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
   has_gone_on_ = false;
   restored_.clear(), saved_bytes_ = {};
   restored_save_at_ = found.notes ? found.notes->saved_at : 0;
+  restored_save_before_ = found.notes ? found.notes->saved_before : 0;
   for (const auto& [name, note] : found.own) {
     if (note.has_digest() || declared_.is_open(name) || doubts_.is_ignored(name)) continue;
     if (note.is_changed != 0) loops_.at(loop).changed.insert(name);
@@ -350,8 +364,11 @@ void OutputFiles::accept_rewritten_files() {
   }
 }
 
-void OutputFiles::look_at_containers() {
-  locked([&] { take_log(), containers_.look(doubts_.all()); });
+void OutputFiles::look_at_repeated_step() {
+  locked([&] {
+    take_log(), containers_.look(doubts_.all());
+    if (repeats_) repeats_->totals.look(doubts_.all()), repeats_->children.look(doubts_.all());
+  });
 }
 
 void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_step, bool is_noted_call, bool saves) {
@@ -359,6 +376,7 @@ void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_step, bo
     if (is_noted_call && restore == restores_) declared_.reach_noted_call();
     const std::vector<SeenFile> files = look(FileWatch::Moment::kBeforeSteps);
     accept_rewritten_files(), containers_.before_steps(is_step, doubts_.all());
+    if (is_step && awaits_openings_ && !repeats_) repeats_.emplace(), ask_for_next_unwatched_folder();
     if (!loops_.contains(loop)) return;
     Loop& own = loops_.at(loop);
     if (saves)
@@ -474,7 +492,7 @@ std::string OutputFiles::warning_about(std::span<const SeenFile> files) {
 }
 
 FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call) {
-  FileSave save{.notes = {.is_of_step_call = is_step_call, .saved_at = file_time()}};
+  FileSave save{.notes = {.is_of_step_call = is_step_call, .saved_at = file_time(), .saved_before = exact_file_time()}};
   locked([&] {
     Loop unentered;
     Loop& own = loops_.contains(loop) ? loops_.at(loop) : unentered;
@@ -483,7 +501,7 @@ FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call)
     if (has_gone_on_) watch_.look(save.others, FileWatch::Moment::kLast, doubts_.all());
     add_step_files(own, save.others), emptied_.clear();
     for (SeenFile& file : save.others) containers_.note(file);
-    awaits_openings_ &= !has_gone_on_;
+    if (has_gone_on_) awaits_openings_ = false, repeats_.reset();
     for (const SeenFile& file : save.others)
       if (!file.is_only_synced) save.notes.files[file.name] = file.note;
     watch_.put_notes_back(save.notes.files);
@@ -503,7 +521,7 @@ void OutputFiles::finish_loop(Agent& agent) {
   locked([&] {
     has_gone_on_ = has_stepped_ = true;
     restored_.clear();
-    look(FileWatch::Moment::kLast), containers_.look(doubts_.all()), emptied_.clear();
+    look(FileWatch::Moment::kLast), look_at_repeated_step(), emptied_.clear();
     declared_.finish_loop();
     announce(&agent);
   });

@@ -10,6 +10,8 @@
 #include "checkpoint/files/declared_files.h"
 #include "checkpoint/files/saved_bytes.h"
 #include "checkpoint/files/step_files.h"
+#include "checkpoint/files/totals.h"
+#include "checkpoint/files/unwatched_children.h"
 
 namespace halyard::checkpoint {
 
@@ -55,7 +57,7 @@ class OutputFiles {
   void after_first_step(Agent& agent);
   void at_each_call(bool is_new_step) {
     if (is_any_staged_.load(std::memory_order_relaxed)) commit_ripe_stages(is_new_step);  // the mutex orders the rest
-    if (is_new_step && is_any_unjudged_.load(std::memory_order_relaxed)) look_at_containers();
+    if (is_new_step && is_any_unjudged_.load(std::memory_order_relaxed)) look_at_repeated_step();
   }
   // Now and then, so that the log of opened files stays short.
   void read_log();
@@ -88,11 +90,12 @@ class OutputFiles {
   void note_own_disk(Agent& agent, const std::string& name);
   void require_length(const std::string& name, const FileNote& note) const;
   void commit_ripe_stages(bool is_new_step);
-  void look_at_containers();
+  void look_at_repeated_step();
   void accept_rewritten_files();
   bool serve_reader(const std::string& path, int descriptor);
   std::optional<uint64_t> written_length(uint64_t device, uint64_t inode);
   void take_log();
+  void on_opening(const Opening& opening, const std::string& path);
   bool is_undeclared(const std::string& name) const;
   bool is_emptied_by_set_up(const std::string& name) const;
   StepFiles::Loss loss_of(const std::string& name, const FileNote& note, const Found& found) const;
@@ -114,8 +117,13 @@ class OutputFiles {
   StepFiles step_files_;
   Containers containers_;
   SavedBytes saved_bytes_;
-  std::set<std::string> emptied_;  // since the latest call that is known to have been among steps
-  int64_t restored_save_at_ = 0;
+  struct Repeats {
+    Totals totals;
+    UnwatchedChildren children;
+  };
+  std::optional<Repeats> repeats_;  // from the first step after going back, for as long as `awaits_openings_`
+  std::set<std::string> emptied_;   // since the latest call that is known to have been among steps
+  int64_t restored_save_at_ = 0, restored_save_before_ = 0;
   int64_t set_up_began_at_ = INT64_MAX;               // if the former ranks had ended by then
   uint32_t first_incarnation_ = 0, incarnation_ = 0;  // of any loop, and of the latest
   bool has_stepped_ = false;

@@ -136,6 +136,12 @@ bool is_no_output(const std::string& path) {
 
 int64_t file_time() { return nanoseconds_of(time_that_dates_files()); }
 
+int64_t exact_file_time() {
+  timespec time{};
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &time);
+  return nanoseconds_of(time);
+}
+
 // Another host's clock may date the file, so ours is asked only about this host's disks.
 bool is_written_by_first_set_up(const std::string& name, int64_t began_at) {
   const struct stat facts = facts_of_file(name);

@@ -32,6 +32,8 @@ bool is_no_output(const std::string& path);
 
 // In nanoseconds, by the clock that dates files.
 int64_t file_time();
+// From Linux 6.13 on, a file may be dated by this too.
+int64_t exact_file_time();
 // For a process that has run no step yet.
 bool is_written_by_first_set_up(const std::string& name, int64_t began_at);
 

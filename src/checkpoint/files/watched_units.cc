@@ -1,13 +1,17 @@
 #include "checkpoint/files/watched_units.h"
 
 #include <dlfcn.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <condition_variable>
 #include <map>
 #include <mutex>
 #include <set>
+
+#include "checkpoint/files/open_watch.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -27,8 +31,11 @@ struct WatchedUnits {
   std::map<int32_t, int> descriptors;
   std::multiset<int32_t> in_use;
   std::map<std::pair<dev_t, ino_t>, int> failed_writes;
+  std::map<int32_t, bool> pipes;  // and whether the latest statement has written
+  std::set<int32_t> unread;
 
   void forget(int32_t unit) {
+    pipes.erase(unit), unread.erase(unit);
     const auto known = descriptors.extract(unit);
     const auto entry = known ? by_descriptor.find(known.mapped()) : by_descriptor.end();
     if (entry != by_descriptor.end() && entry->second == unit) by_descriptor.erase(entry);
@@ -39,9 +46,27 @@ WatchedUnits& watched_units() {
   return *units;
 }
 
+constinit std::atomic<bool> has_opened_a_pipe = false;
+
+void note_transfer(const void* statement, bool writes) {
+  const int32_t unit = static_cast<const UnitStatement*>(statement)->unit;
+  WatchedUnits& units = watched_units();
+  const std::lock_guard lock(units.mutex);
+  if (const auto pipe = units.pipes.find(unit); pipe != units.pipes.end()) pipe->second = writes;
+  if (!writes && units.unread.erase(unit) != 0) on_first_read(units.descriptors.at(unit));
+}
+
 }  // namespace
 
 void (*real_open_unit)(void*) = nullptr, (*real_close_unit)(void*) = nullptr;
+void (*real_read_unit)(void*) = nullptr, (*real_write_unit)(void*) = nullptr;
+
+void read_watched_unit(void* statement) { note_transfer(statement, false), real_read_unit(statement); }
+
+void write_watched_unit(void* statement) {
+  if (has_opened_a_pipe.load(std::memory_order_relaxed)) note_transfer(statement, true);  // the mutex orders the rest
+  real_write_unit(statement);
+}
 
 void open_watched_unit(void* statement) {
   real_open_unit(statement);
@@ -52,7 +77,10 @@ void open_watched_unit(void* statement) {
   WatchedUnits& units = watched_units();
   const std::lock_guard lock(units.mutex);
   units.forget(unit);
-  if (descriptor > STDERR_FILENO) units.by_descriptor[descriptor] = unit, units.descriptors[unit] = descriptor;
+  if (descriptor <= STDERR_FILENO) return;
+  units.by_descriptor[descriptor] = unit, units.descriptors[unit] = descriptor, units.unread.insert(unit);
+  if (struct stat facts{}; fstat(descriptor, &facts) == 0 && S_ISFIFO(facts.st_mode))
+    units.pipes[unit] = false, has_opened_a_pipe = true;
 }
 
 void close_watched_unit(void* statement) {
@@ -88,6 +116,13 @@ int take_failed_unit_write(const struct stat& file) {
 bool is_watched_unit(int descriptor) {
   const std::lock_guard lock(watched_units().mutex);
   return watched_units().by_descriptor.contains(descriptor);
+}
+
+bool is_pipe_that_a_unit_writes(int descriptor) {
+  WatchedUnits& units = watched_units();
+  const std::lock_guard lock(units.mutex);
+  const auto unit = units.by_descriptor.find(descriptor);
+  return unit != units.by_descriptor.end() && units.pipes.contains(unit->second) && units.pipes.at(unit->second);
 }
 
 void with_watched_unit(int descriptor, FunctionRef<void(int32_t unit)> use) {

@@ -80,6 +80,8 @@ constexpr uint64_t kSearchedFileBytes = 1 * kMiB;
 // What is added to a container lands within so much of its end. A shorter run of zeros there is taken for data.
 constexpr uint64_t kMeasuredContainerBytes = 4 * kMiB;
 constexpr uint64_t kLeastBlankBytes = 16;
+// A longer file is not taken for a total.
+constexpr size_t kLongestTotalBytes = 256;
 // A restore reads so much of the undeclared files, in case the program writes them anew.
 constexpr uint64_t kMostRememberedFileBytes = 64 * kMiB;
 // The table of the files that a process has opened, and how far a search in it goes.
