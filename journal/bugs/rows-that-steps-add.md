@@ -9,6 +9,7 @@
 **Fix.** The calls are those of a step that sets its own row, but the bytes are not. A file with the mark of such a *container* has a *fill*: its length, and how much of its last 4 MiB is runs of 16 zeros or more.
 It is named if the fill has grown from the save to the restore, and grows again in the first repeated step that opens it for writing. If the program has taken rows out before that step, it has gone back itself.
 For a file that no save has noted, its date stands in for the first test, and the fill is taken inside the first `open`.
+A database that the set-up opens had no such `open`, and so was missed before the first save. Its fill is now taken at the first step, unless the program has written to it since the restart.
 
 | Weighed, and not built | Why not |
 |---|---|
@@ -43,4 +44,4 @@ From the rule, not from trials. Wrong with status 0:
 - The row lands over 4 MiB before the end, or in a filling that is not zero, or the first repeated step opens the file and adds nothing.
 - The program saves by hand, with no call for each step, and closes the file. Or only a child or a worker writes the file, and no save has noted it.
 
-A right file is named if the kill fell between two updates of the first step that has any after the save.
+A right file is named if the kill fell between two updates of the first step that has any after the save. With no save, it is also named if the file was made before the restart, and no step had added to it yet.

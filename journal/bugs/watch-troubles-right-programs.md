@@ -19,6 +19,7 @@ Each is in `files.KeptOpen`, beside a wrong twin that must still be named, and f
 |---|---|
 | `numpy.memmap` keeps it open | A bare descriptor's file that has a shared mapping holds nothing back. Its times need not show a store, so it always counts as changed. |
 | SQLite keeps it open | It holds back only an open transaction, which its lock shows. Between two the file is whole, and is judged [by its fill](rows-that-steps-add.md). With saves by hand it is named if it has grown, which our first version missed. |
+| SQLite keeps it open with a write-ahead log | The lock is in the `-shm` file. The fill is taken with the log's committed pages in their places, and the log's date counts as the database's. Those two files are only synced. `files.WriteAheadLog` has it. Our first version compared that fill with one from inside `open`, which lacks the log, and blamed right programs. |
 | A log is written anew from the restored state | A restore digests the saved bytes, up to 64 MiB in all. A file that has just those at the first step is right, however it got them. |
 | Each step writes an open file from its start, and cuts it | Once a cut has left it no longer than the one before, it is noted as a whole file. Our first version took opening it with "w" for writing it again, which the wrong twin showed. |
 
@@ -38,7 +39,7 @@ To trust descriptors that the executable opens itself would make each static cop
 
 ## Still open
 
-- SQLite with a write-ahead log is named if it is kept open. So is one whose repeated steps change no byte, since its first change is then a new row.
+- An open SQLite database is named if its repeated steps change no byte, since its first change is then a new row. So is one with a write-ahead log and `locking_mode = exclusive`.
 - So is [an HDF5 file in which steps replace a dataset or a text](rows-that-steps-add.md#what-the-bytes-do-not-tell).
 - So is an open progress file that is cut before it is written, or never, and a log that is written anew before the restore.
 - The loader still complains if `execl` or a static program starts a 32-bit child, or a script names one as its interpreter. With a space in Halyard's path, it does for a program that starts after its rank has ended, or cannot see that in `/proc`.

@@ -2,7 +2,9 @@
 import subprocess
 import textwrap
 import unittest
+from collections.abc import Iterator
 
+from harness import Job
 from programs import FilesTest, numbers
 from scripts import PYTHON
 
@@ -10,7 +12,8 @@ TOOLS = """
 import contextlib, io, sqlite3, tarfile, zipfile
 def table():
     base = sqlite3.connect("report", isolation_level=None)
-    base.execute("pragma synchronous = off"), base.execute("create table if not exists t (step integer primary key, value)")
+    base.execute("pragma synchronous = off"), base.executescript(os.environ.get("PRAGMAS", ""))
+    base.execute("create table if not exists t (step integer primary key, value)")
     return base
 def sql(text, *values):
     with contextlib.closing(table()) as base:
@@ -32,11 +35,12 @@ TWICE = "the file 'report' (may have rows or members|has the output) of the repe
 
 
 class Containers(FilesTest):
-    def stepping(self, each_step: str, before: str = "pass", after: str = "pass") -> None:
+    def stepping(self, each_step: str, before: str = "pass", after: str = "pass", set_up: str = "pass") -> None:
         if "hdf5" in each_step and subprocess.run([PYTHON, "-c", "import h5py"], stderr=subprocess.DEVNULL).returncode:
             self.skipTest("this needs h5py")
         (self.folder / "report").unlink(missing_ok=True)
         self.program(TOOLS + textwrap.dedent(f"""
+            if WRITES: {set_up}
             def work(first):
                 if WRITES: {before}
                 for step in range(first, 12):
@@ -111,6 +115,14 @@ class KeptOpen(Containers):
         self.stepping("base.execute('insert into t (value) values (?)', (step,))", "base = table(); base.execute('begin')", "base.commit()")
         self.assert_in_doubt(self.job("8"), "the file 'report' may lack output")
 
+    def test_one_that_the_set_up_opens_is_judged_before_the_first_save_too(self) -> None:
+        add = "base.execute('insert into t (value) values (?)', (step,))"
+        self.stepping(add, set_up="base = table()")
+        self.assert_in_doubt(self.job("3"), TWICE)
+        for before, set_up in ("base.execute('delete from t')", "base = table()"), ("pass", "base = table(); base.execute('delete from t')"):
+            self.stepping(add, before, set_up=set_up)
+            self.lines(self.job("3"))
+
     def test_so_is_one_in_a_program_that_saves_by_hand(self) -> None:
         self.program(TOOLS + textwrap.dedent("""
             base, checkpoint = WRITES and table(), saving(interval=0)
@@ -140,6 +152,40 @@ class KeptOpen(Containers):
                 self.assert_right(self.job("3 8 11"), numbers(12))
                 self.stepping(each_step, before.replace("{each}", "{0}"))
                 self.assert_in_doubt(self.job("8"), "the file 'report' (is shorter|was written anew)")
+
+
+class WriteAheadLog(Containers):
+    ADD = "base.execute('insert into t (value) values (?)', (step,))"
+    SET = "base.execute('insert or replace into t values (?, ?)', (step, time.time()))"
+
+    def jobs(self, deaths: str, *parts: str) -> Iterator[Job]:
+        """One log is never moved into its database, and the other often."""
+        for pages in 1000, 3:
+            for each in self.folder.glob("report-*"):
+                each.unlink()
+            self.stepping(*parts)
+            yield self.job(deaths, PRAGMAS=f"pragma journal_mode = wal; pragma wal_autocheckpoint = {pages}")
+
+    def test_rows_that_are_set_are_right(self) -> None:
+        for parts in ("base = table()", "say(*base.execute('select count(*) from t').fetchone())"), ("pass", "say(12)", "base = table()"):
+            for job in self.jobs("3 8 11", self.SET, *parts):
+                self.assertEqual(self.lines(job), ["12"])
+
+    def test_rows_that_are_added_are_named(self) -> None:
+        for death in "3", "8":
+            for job in self.jobs(death, self.ADD, "base = table()"):
+                self.assert_in_doubt(job, TWICE)
+            for job in self.jobs(death, self.ADD, "pass", "pass", "base = table()"):
+                self.assert_in_doubt(job, TWICE)
+
+    def test_so_is_an_open_transaction(self) -> None:
+        for job in self.jobs("8", self.SET, "base = table(); base.execute('begin')", "base.commit()"):
+            self.assert_in_doubt(job, "the file 'report' may lack output")
+
+    def test_so_is_one_that_the_set_up_clears(self) -> None:
+        for clear in "held = table(); held.execute('delete from t')", "os.system('rm -f report*')":
+            for job in self.jobs("8", self.SET, "base = table()", "pass", clear):
+                self.assert_in_doubt(job, "the file 'report' (was written anew|is shorter)")
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 // nothing more in. One that adds a row does. journal/bugs/rows-that-steps-add.md has the limits of that rule.
 #pragma once
 
+#include "base/function_ref.h"
 #include "checkpoint/files/fill.h"
 #include "checkpoint/files/open_calls.h"
 #include "checkpoint/files/undeclared_files.h"
@@ -14,6 +15,8 @@ class Containers {
   void begin(const std::string& name, const FileNote& note);
   // For one that no save has noted. `is_newer_than_save` is of the file as going back has found it.
   void on_opening(const std::string& name, const Opening& opening, bool is_newer_than_save);
+  // For a database that is open before the steps. The set-up may have opened it, and an opening does not show its log.
+  void on_held(const std::string& name, FunctionRef<bool(int64_t written_at)> is_of_lost_steps);
   // At a loop's first call. Unless that is of a step, it may come after any number of them, and nothing can be judged.
   // One that a save has found open is then in doubt.
   void before_steps(bool is_step, FileDoubts& doubts);

@@ -52,7 +52,10 @@ struct FileNote {
   std::optional<uint32_t> blank_bytes() const {
     return has_digest() || end.digest == 0 ? std::nullopt : std::optional(static_cast<uint32_t>(end.digest - 1));
   }
-  void set_blank_bytes(uint32_t bytes) { end.digest = uint64_t{bytes} + 1; }
+  uint64_t filled_length() const { return begin.length; }
+  void set_fill(uint64_t length, uint32_t blank_bytes) {
+    begin.length = length, end.digest = uint64_t{blank_bytes} + 1;
+  }
   bool has_digest() const { return kind <= Kind::kClosed; }
   bool is_of_steps() const { return kind >= Kind::kOfSteps; }
   // Whether `found` is some other file, since the noted one is on another machine's disk.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace halyard::checkpoint {
 
@@ -12,7 +13,10 @@ struct Fill {
 
   // Of the first `length` bytes.
   static Fill of(int descriptor, uint64_t length);
-  bool is_exceeded_by(int descriptor) const;
+  static uint32_t blanks_in(std::string_view bytes);
+  bool exceeds(const Fill& other) const {
+    return length > other.length || (length == other.length && blank_bytes < other.blank_bytes);
+  }
 };
 
 }  // namespace halyard::checkpoint

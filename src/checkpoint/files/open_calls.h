@@ -126,6 +126,15 @@ inline bool has_mark(int descriptor, long offset, const char* mark) {
 }
 
 constexpr const char* kMarkOfSqlite = "SQLite format 3";
+constexpr off_t kPlaceOfWriteVersion = 18;
+
+// By any process, this one too.
+inline bool is_unlocked(int descriptor, off_t byte) {
+  struct flock lock {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1
+  };
+  return syscall(SYS_fcntl, descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+}
 
 // A container is a file in which a library finds the place for what is added: HDF5, netCDF, SQLite, zip or tar.
 [[gnu::noinline]] inline bool is_container(int descriptor) {

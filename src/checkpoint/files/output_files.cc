@@ -222,6 +222,10 @@ void OutputFiles::take_log() {
   take_openings([&](const Opening& opening, const std::string& path) { on_opening(opening, path); });
 }
 
+bool OutputFiles::is_of_lost_steps(int64_t time) const {
+  return time > restored_save_at_ && time < watch_.restored_at();
+}
+
 void OutputFiles::on_opening(const Opening& opening, const std::string& path) {
   using enum Opening::How;
   if (opening.how == kBytes) return repeats_ ? repeats_->totals.on_bytes(opening, path) : void();
@@ -233,7 +237,6 @@ void OutputFiles::on_opening(const Opening& opening, const std::string& path) {
   struct stat facts {};
   facts.st_dev = opening.device, facts.st_ino = opening.inode;
   if (restores_ == 0 || !is_undeclared(name) || is_no_output(path) || is_inherited(facts)) return;
-  const auto is_of_lost_steps = [&](int64_t time) { return time > restored_save_at_ && time < watch_.restored_at(); };
   if (repeats_ && is_guess && is_of_lost_steps(opening.written_at)) repeats_->children.on_file(name, opening);
   if (is_guess) return;
   if (repeats_)
@@ -375,6 +378,12 @@ void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_step, bo
   locked([&] {
     if (is_noted_call && restore == restores_) declared_.reach_noted_call();
     const std::vector<SeenFile> files = look(FileWatch::Moment::kBeforeSteps);
+    for (const SeenFile& file : files)
+      if (file.is_idle_database && is_undeclared(file.name))
+        containers_.on_held(file.name, [&](int64_t written_at) {
+          return is_of_lost_steps(written_at) && !is_emptied_by_set_up(file.name) &&
+                 (incarnation_ != first_incarnation_ || !is_written_by_first_set_up(file.name, set_up_began_at_));
+        });
     accept_rewritten_files(), containers_.before_steps(is_step, doubts_.all());
     if (is_step && awaits_openings_ && !repeats_) repeats_.emplace(), ask_for_next_unwatched_folder();
     if (!loops_.contains(loop)) return;

@@ -95,6 +95,7 @@ class OutputFiles {
   bool serve_reader(const std::string& path, int descriptor);
   std::optional<uint64_t> written_length(uint64_t device, uint64_t inode);
   void take_log();
+  bool is_of_lost_steps(int64_t time) const;
   void on_opening(const Opening& opening, const std::string& path);
   bool is_undeclared(const std::string& name) const;
   bool is_emptied_by_set_up(const std::string& name) const;

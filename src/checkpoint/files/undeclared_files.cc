@@ -13,6 +13,7 @@
 #include "base/handles.h"
 #include "checkpoint/files/descriptor_facts.h"
 #include "checkpoint/files/open_watch.h"
+#include "checkpoint/files/write_ahead_log.h"
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -28,14 +29,11 @@ std::string path_behind(const Fd& folder, int descriptor) {
 
 bool is_the_kernels(const std::string& path) { return path.starts_with("/proc/") || path.starts_with("/sys/"); }
 
-// SQLite holds back only an open transaction, for which it locks this byte. With a write-ahead log it does not.
+// SQLite holds back only an open transaction, for which it locks this byte.
 bool is_idle_database(int descriptor) {
-  constexpr off_t kReservedByte = 0x40000001, kPlaceOfWriteVersion = 18;
-  struct flock lock {
-    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kReservedByte, .l_len = 1
-  };
+  constexpr off_t kReservedByte = 0x40000001;
   return has_mark(descriptor, 0, kMarkOfSqlite) && has_mark(descriptor, kPlaceOfWriteVersion, "\1") &&
-         syscall(SYS_fcntl, descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+         is_unlocked(descriptor, kReservedByte);
 }
 
 // What is stored in a shared mapping is in the file at once.
@@ -75,15 +73,16 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
   // A restore finds the file by its name, so the facts must come by that too. The descriptor proves nothing: between
   // any two calls, another thread may give its number to another file, and back.
   if (stat(path.c_str(), &file.facts) != 0 || file.facts.st_dev != output.facts.st_dev ||
-      file.facts.st_ino != output.facts.st_ino)
+      file.facts.st_ino != output.facts.st_ino || serves_open_database(file.name))
     return SeenFile{.name = file.name, .descriptor = output.descriptor, .facts = output.facts, .is_only_synced = true};
   const auto [machine, is_new] = machines.try_emplace(file.facts.st_dev);
   if (is_new) machine->second = local_machine_of(file.name);
   const auto length = static_cast<uint64_t>(file.facts.st_size);
   file.offset = std::max(syscall(SYS_lseek, output.descriptor, 0L, SEEK_CUR), 0L);
   const bool is_bare = output.flushed == Flushed::kUnknown && (output.flags & O_ACCMODE) == O_RDWR;
-  file.is_idle_database = is_bare && is_idle_database(output.descriptor);
-  file.is_mapped = is_bare && !is_container(output.descriptor) && mappings.has(path);
+  const bool has_idle_log = is_bare && has_write_ahead_log(output.descriptor) && is_log_idle(file.name);
+  file.is_idle_database = has_idle_log || (is_bare && is_idle_database(output.descriptor));
+  file.is_mapped = has_idle_log || (is_bare && !is_container(output.descriptor) && mappings.has(path));
   const bool is_flushed = output.flushed == Flushed::kYes || output.flushed == Flushed::kSequential ||
                           file.is_idle_database || file.is_mapped;
   file.has_append_flag = (output.flags & O_APPEND) != 0;
@@ -144,6 +143,8 @@ int64_t exact_file_time() {
 
 // Another host's clock may date the file, so ours is asked only about this host's disks.
 bool is_written_by_first_set_up(const std::string& name, int64_t began_at) {
+  if (facts_of_file(name + kEndOfLog).st_size > 0 && is_written_by_first_set_up(name + kEndOfLog, began_at))
+    return true;
   const struct stat facts = facts_of_file(name);
   const std::optional<FirstOpening> first = first_opening_of(path_of_file(name));
   return (first && first->written_at != nanoseconds_of(facts.st_mtim)) ||

@@ -21,7 +21,7 @@ struct SeenFile {
   FileNote note;
   bool has_append_flag = false;
   bool is_idle_database = false;
-  bool is_mapped = false;       // so its times need not show a change
+  bool is_mapped = false;       // or has a write-ahead log, so its times need not show a change
   bool is_only_synced = false;  // whoever started the process looks after it
 };
 // One for each file, however often it is open.
