@@ -43,6 +43,7 @@ class Agent {
   Routes& routes() { return routes_; }
   const Routes& routes() const { return routes_; }
   Transfers& transfers() { return transfers_; }
+  const WorkingSet& working_set() const { return working_set_; }
   Waits& waits() { return waits_; }
   Messages& messages() { return messages_; }
   Fencing& fencing() { return fencing_; }

@@ -173,18 +173,22 @@ void Halo::exchange_destinations(ControlExchange& control) {
       control.send_value(edges_[edge].rank, own_destination(edge));
   }
   for (ClosingNotices& notices : notices_) notices.accept(control);
+  size_t framed_bytes = 0;
+  for (const size_t index : send_order_)
+    if (!agent.routes().is_direct(edges_[index].rank)) framed_bytes += edges_[index].buffers.outgoing(0).size();
+  // A busy host stages its local frames anyway, unless they are sealed, and that copy is quicker from a source in the
+  // cache. Any other host makes no copy of a strip that lies in its outbox. See journal/against-the-release.md.
+  const bool stages = agent.working_set().frames_would_outgrow_cache(framed_bytes) && !agent.settings().seal_local;
   auto next_own = own.begin();
   for (const size_t index : send_order_) {
     Edge& edge = edges_[index];
     edge.destination = edge.rank == self ? *next_own++ : control.receive_value<Destination>(edge.rank);
     if (compression_) compression_->accept(index, descriptions_[index], edge.buffers, edge.destination.offer);
     has_framed_edge_ |= !agent.routes().is_direct(edge.rank);
-    // A busy host stages such a frame anyway, and that copy is quicker from a source in the cache. A sealed
-    // frame is never staged.
     const bool is_one_local_frame = same_machine(agent.view().endpoint(edge.rank), agent.view().endpoint(self)) &&
-                                    edge.buffers.outgoing(0).size() <= kMaxPayload && !agent.settings().seal_local;
+                                    edge.buffers.outgoing(0).size() <= kMaxPayload;
     edge.is_copied_at_once =
-        agent.routes().is_direct(edge.rank) || (is_one_local_frame && edge.destination.offer.depth == 0);
+        agent.routes().is_direct(edge.rank) || (stages && is_one_local_frame && edge.destination.offer.depth == 0);
   }
   for (ClosingNotices& notices : notices_) notices.confirm(control);
 }

@@ -31,6 +31,8 @@ class WorkingSet {
   bool frames_outgrow_cache(size_t bytes) {
     return bytes >= thresholds::kLeastNontemporalBytes && frames_.overflows_with(bytes);
   }
+  // What the second would say in rounds of so many bytes.
+  bool frames_would_outgrow_cache(size_t round_bytes) const { return frames_.overflows_at(round_bytes); }
 
   void end_round() {
     if (stores_.end_round()) latest_.store(nullptr, kRelaxed);
@@ -44,9 +46,10 @@ class WorkingSet {
    public:
     explicit ByteCount(size_t limit) : limit_(limit) {}
 
+    bool overflows_at(size_t bytes) const { return bytes > limit_; }
     bool overflows_with(size_t bytes) {
       this_round_.store(this_round_.load(kRelaxed) + bytes, kRelaxed);
-      return this_round_.load(kRelaxed) > limit_ || last_round_.load(kRelaxed) > limit_;
+      return overflows_at(this_round_.load(kRelaxed)) || overflows_at(last_round_.load(kRelaxed));
     }
     // False for an empty round, as between several waits in a row, which does not count.
     bool end_round() {

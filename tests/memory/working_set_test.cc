@@ -47,5 +47,11 @@ TEST_F(Rounds, OfFramesOverflowSoonerAndAreCountedApart) {
   EXPECT_FALSE(set.frames_outgrow_cache(kStrip / 4));
 }
 
+TEST_F(Rounds, OfFramesCanBeForetoldWithoutBeingCounted) {
+  EXPECT_TRUE(set.frames_would_outgrow_cache(kStrip / 4 + kStrip));
+  EXPECT_FALSE(set.frames_would_outgrow_cache(kStrip / 4));
+  EXPECT_FALSE(set.frames_outgrow_cache(kStrip / 4));
+}
+
 }  // namespace
 }  // namespace halyard
