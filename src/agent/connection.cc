@@ -25,6 +25,7 @@ OperationId Connection::give_to_link(StreamId stream, const Operation& operation
   last_issued_ = now;
   flush_combined(now);
   combiner_.note(stream, operation);
+  const PathSet::StillPayloads still(paths_, operation.is_still);
   return link_.issue(stream, operation, now);
 }
 

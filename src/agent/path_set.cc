@@ -117,7 +117,7 @@ size_t PathSet::read(PathId id, Link& link, Time now) {
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
   Slot& slot = *slots_[path];
   if ((header.flags & Header::kInTurn) && slot.is_far) slot.path.keep_holding_acks(now());
-  slot.path.send(bytes_of(header), payload, deferring_);
+  slot.path.send(bytes_of(header), payload, deferring_, payloads_are_still_);
 }
 
 PathStats PathSet::stats(PathId path) { return slots_[path]->path.stats(); }

@@ -65,6 +65,16 @@ class PathSet final : public Transport {
   bool blocked() const;
   // Runs `sending`, during which large frames too wait for the next flush. Their payloads must stay valid until then.
   void deferring_sends(FunctionRef<void()> sending);
+  // While it lives, nobody is changing the payloads that are sent, if `are_still`.
+  class StillPayloads {
+   public:
+    StillPayloads(PathSet& paths, bool are_still) : paths_(paths) { paths_.payloads_are_still_ = are_still; }
+    StillPayloads(const StillPayloads&) = delete;
+    ~StillPayloads() { paths_.payloads_are_still_ = false; }
+
+   private:
+    PathSet& paths_;
+  };
   void list_dirty(std::vector<Path*>& paths);
   // Writes buffered and delayed frames, and closes broken paths. Returns true if it closed one, since the link then has
   // fragments to send again.
@@ -105,6 +115,7 @@ class PathSet final : public Transport {
   Poller::Handler& handler_;
   PathMask open_;
   bool deferring_ = false;
+  bool payloads_are_still_ = false;
   Time last_heard_{};
   uint64_t bytes_read_from_relays_ = 0;
   Duration patience_{};

@@ -224,8 +224,9 @@ void Transfers::post_directly(std::span<DirectPost> posts, ByteView message) {
 Operation Transfers::framed_put(Address target, ByteView source, const Signal* signal, Buffer buffer) {
   return {.header = write_header(target, signal),
           .source = source,
-          .copy = buffer != Buffer::kBorrowed,
+          .copy = buffer == Buffer::kReleased || buffer == Buffer::kCopied,
           .at_once = buffer == Buffer::kCopied,
+          .is_still = buffer == Buffer::kStill,
           .exceeds_cache = working_set_.frames_outgrow_cache(source.size())};
 }
 
@@ -255,7 +256,7 @@ void Transfers::put_together(Context& context, std::span<const BorrowedPut> puts
     for (const auto& [rank, target, source, signal, step] : puts) {
       core_.recorder.note_put(rank, target, source.size(), &signal.word);
       context.touch(rank);
-      Operation operation = framed_put(target, source, &signal, Buffer::kBorrowed);
+      Operation operation = framed_put(target, source, &signal, Buffer::kStill);
       // TCP acknowledges two packets in a row with a packet of its own, and a peer that is a step ahead sends two. So
       // the two ends swap paths at every step, and each strip carries the acknowledgement of the last one on its path.
       operation.use_second_path = (step % 2 == 0) == (core_.self.rank < rank);

@@ -27,6 +27,7 @@ enum class Buffer {
   kReleased,  // when the call returns
   kCopied,    // the same, but the call does not wait for a full window; for the library's own few, short puts
   kBorrowed,  // at the next quiet
+  kStill,     // the same, for a put from the library's own memory, which nobody can be changing during the call
 };
 
 struct BorrowedPut {

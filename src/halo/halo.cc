@@ -115,8 +115,8 @@ void Halo::send_strips(MakeStrip make_strip) {
     const bool is_compressed = put.source.data() != strip.data(), is_in_outbox = strip.data() == outbox;
     if (is_compressed && !is_in_outbox) nontemporal_copy(outbox, strip);  // for `expand`
     const Buffer copied = strip.size() <= kMaxPayload ? Buffer::kCopied : Buffer::kReleased;
-    const Buffer buffer = is_compressed || is_in_outbox ? Buffer::kBorrowed : copied;
-    if (buffer == Buffer::kBorrowed && transfers.may_go_together(put))
+    const Buffer buffer = is_compressed || is_in_outbox ? Buffer::kStill : copied;
+    if (buffer == Buffer::kStill && transfers.may_go_together(put))
       batch_.push_back(put);
     else
       transfers.put(group_.context(), put.rank, put.target, put.source, &put.signal, buffer);

@@ -30,6 +30,7 @@ struct Operation {
   CancelTag cancel_tag = 0;      // for a non-blocking request; 0 if the caller waits for the reply
   bool copy = false;             // the source is copied as it enters the window, and may be reused from then on
   bool at_once = false;          // it is copied even if it must be queued; for at most SourceCopies::kSlice bytes
+  bool is_still = false;         // nobody changes the source while it is issued, so it is encrypted from where it lies
   bool ordered = false;          // it is applied after the stream's earlier fragments, as if fenced
   bool exceeds_cache = false;    // this host sends more than its cache holds, so the source is best staged
   bool use_second_path = false;  // it goes on the second best path, if that is healthy, unless loss forbids it

@@ -23,28 +23,29 @@ Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const S
 
 void Path::hang_up() const { shutdown(socket_.get(), SHUT_RDWR); }
 
-void Path::send(ByteView head, ByteView body, bool borrowed) {
+void Path::send(ByteView head, ByteView body, bool borrowed, bool is_still) {
   if (broken_) return;
-  if (!impairer_) return put(head, body, borrowed);
+  is_still |= borrowed;
+  if (!impairer_) return put(head, body, borrowed, is_still);
   const Time present = now();
-  if (impairer_->take(head, body, present, [&] { put(head, body, borrowed); })) return on_timer(present);
+  if (impairer_->take(head, body, present, [&] { put(head, body, borrowed, is_still); })) return on_timer(present);
   abort_on_close(socket_);
   broken_ = true;
 }
 
 void Path::on_timer(Time now) {
-  while (const auto frame = impairer_ ? impairer_->release(now) : std::nullopt) put({}, *frame, false);
+  while (const auto frame = impairer_ ? impairer_->release(now) : std::nullopt) put({}, *frame, false, false);
 }
 
-void Path::put(ByteView head, ByteView body, bool borrowed) {
+void Path::put(ByteView head, ByteView body, bool borrowed, bool is_still) {
   if (!borrowed_.empty()) flush();
   if (!sealed_) return write(head, body, borrowed);
   if (sealed_->add_to_batch(head, body)) return;
   if (blocked_) {
-    write({}, seal(head, body, borrowed), false);
+    write({}, seal(head, body, is_still), false);
     return sealed_->release();
   }
-  borrowed_ = seal(head, body, borrowed);
+  borrowed_ = seal(head, body, is_still);
   if (!borrowed) flush();
 }
 

@@ -37,7 +37,8 @@ class Path {
 
   // A small frame is buffered until the next flush. A large one is written at once, and whatever the socket does not
   // take is copied. If `borrowed`, a large frame waits for the flush too, and its body must stay unchanged until then.
-  void send(ByteView head, ByteView body, bool borrowed);
+  // `is_still` promises the same for the length of the call, which spares a sealed path a copy.
+  void send(ByteView head, ByteView body, bool borrowed, bool is_still = false);
   void flush();
   // A flush in two steps, for a caller that makes the system call itself. `result` is a count of bytes, or minus an
   // errno.
@@ -97,7 +98,7 @@ class Path {
   bool holds_bytes() const {
     return sent_ < pending_.size() || !borrowed_.empty() || (sealed_ && sealed_->has_batch());
   }
-  void put(ByteView head, ByteView body, bool borrowed);
+  void put(ByteView head, ByteView body, bool borrowed, bool is_still);
   ByteView seal(ByteView head, ByteView body, bool is_still);
   void seal_batch();
   void write(ByteView head, ByteView body, bool borrowed);
