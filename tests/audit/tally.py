@@ -1,27 +1,19 @@
-"""Puts the counts of a run of `campaign.py brief` into docs/promises.md, and prints a paragraph for the journal.
+"""Prints the counts of a run of `campaign.py brief`, and a paragraph for the journal.
 
-It lists what each failed part said. Whether that breaks a row is for a reader to decide, so no verdict is changed."""
+It lists what each failed part said. Whether that breaks a promise is for a reader to decide."""
 import argparse
 import collections
 import json
 import pathlib
 import re
 
-PAGE = pathlib.Path(__file__).resolve().parents[2] / "docs/promises.md"
 CHECKED = "Arrival", "Once", "Scope", "Fence", "Release", "Progress", "Fencing"
 
 
-def counts(seen: collections.Counter) -> dict[str, list[int]]:
-    """By row: the numbers in its result, in order."""
-    return {name: [seen[f"{name} checks"]] for name in CHECKED} | {
-        "Answer": [sum(count for name, count in seen.items() if re.match(r"answer\b", name))],
-        "Exact": [seen["compressible bytes"] // 10 ** 6], "Apart": [seen["tasks"]]}
-
-
-def with_counts(page: str, name: str, numbers: list[int]) -> str:
-    start, end = re.search(rf"^\| \*\*{name}\*\* .*\|([^|\n]*)\|$", page, re.M).span(1)
-    *texts, last = re.split(r"\d+(?:,\d+)*", page[start:end])
-    return page[:start] + "".join(f"{text}{number:,}" for text, number in zip(texts, numbers, strict=True)) + last + page[end:]
+def counts(seen: collections.Counter) -> dict[str, int]:
+    return {f"{name} checks": seen[f"{name} checks"] for name in CHECKED} | {
+        "answers timed": sum(count for name, count in seen.items() if re.match(r"answer\b", name)),
+        "MB compressed": seen["compressible bytes"] // 10 ** 6}
 
 
 def complaints(log: pathlib.Path) -> list[str]:
@@ -34,10 +26,8 @@ def main() -> None:
     parser.add_argument("folder", type=pathlib.Path)
     folder = parser.parse_args().folder
     run = json.loads((folder / "summary.json").read_text())
-    seen, page = collections.Counter(run["seen"]), re.sub(r"--seed \d+", f"--seed {run['seed']}", PAGE.read_text())
-    for name, numbers in counts(seen).items():
-        page = with_counts(page, name, numbers)
-    PAGE.write_text(page)
+    seen = collections.Counter(run["seen"])
+    print(", ".join(f"{count:,} {name}" for name, count in counts(seen).items()))
     print(f"`campaign.py brief` ran once with `--seed {run['seed']}`. **Of {len(run['passed'])} parts, {sum(run['passed'].values())} passed.** "
           f"It dealt {sum(run['faults'].values()):,} faults, and checked {seen['puts']:,} puts,\n{seen['saves']:,} saves, "
           f"{seen['restores within the level']:,} restores within the level, {seen['exit statuses']:,} exit statuses and {seen['tasks']:,} tasks.")
