@@ -55,3 +55,8 @@ Those last two keep out `> log` and a scheduler's output, which get the repeated
 ## Cost
 
 None was timed. A calm run pays one lock for each Fortran `READ`, and a few reads of each program that it starts. After a restart each small file's first reading makes three more system calls.
+
+## How far the watch's last changes were tried
+
+That is this page, [the rows](rows-that-steps-add.md) and [the right files](watch-troubles-right-programs.md). Each new test ran 20 times under load. `files.FromCxx`, whose threads load a library, also ran with each sanitizer.
+The oldest toolchain has only compiled them. Nobody has tried them with several hosts, tasks, a resizing, a full disk, netCDF or Arm. On shared storage the rules compare the server's dates with this host's clock.
