@@ -60,6 +60,7 @@ describe the old one, which commit d20d084 has.
 | [cpu-limited-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
 | [packets-in-a-slow-step](packets-in-a-slow-step.md) | Why did a slow step draw more packets, and what keeps them away? |
 | [strips-as-they-come](strips-as-they-come.md) | What does it gain to expand, predict or send a strip sooner? |
+| [against-the-release](against-the-release.md) | Is a step slower than in the last release, and what stops each target on one machine? |
 | [calls-and-wake-ups](calls-and-wake-ups.md) | Which of a step's system calls and wake-ups are worth removing, and why was the floor too slow? |
 | [cost-of-a-step](cost-of-a-step.md) | What does one step cost on a machine with one core, and which packets and wake-ups were needless? |
 | [slowest-repair](slowest-repair.md) | What does light loss cost a job in lock-step, and how is a lost strip found with no more packets? |
@@ -235,4 +236,5 @@ describe the old one, which commit d20d084 has.
 | [solver-timing](trials/solver-timing.patch), [stencil-variants](trials/stencil-variants.patch) | [seismic-kernel](seismic-kernel.md) | Yes |
 | [deputy-spreads](trials/deputy-spreads.patch), [save-ways](trials/save-ways.patch), [save-traffic](trials/save-traffic.patch) | [save-at-size](save-at-size.md) | No: they are for later code |
 | [work-in-the-wait](trials/work-in-the-wait.patch), [slow-step-switches](trials/slow-step-switches.patch) | [strips-as-they-come](strips-as-they-come.md), [packets-in-a-slow-step](packets-in-a-slow-step.md) | No: they are for later code |
+| [sealed-step-switches](trials/sealed-step-switches.patch) | [against-the-release](against-the-release.md) | No: it is for later code |
 | [three-axes](trials/three-axes.patch) | [save-cost](save-cost.md) | Yes |
