@@ -25,52 +25,54 @@ The faults are real signals, packets that a bridge drops, bits that a switch fli
 ## The latest run
 
 <!-- tally -->
-Commit 07322388, SEED=75911: 119 cases in 10.2 minutes on 5 cores. Load average 53.
+Commit fe6d1ab5, SEED=76607: 119 cases in 10.7 minutes on 5 cores. Load average 34.
 
 | Promise | Checks | Violations |
 |---|--:|--:|
 | Answer: nobody healthy fails | 22 | 0 |
-| Answer: within 3 s | 336 | 0 |
+| Answer: within 3 s | 346 | 0 |
 | Apart | 20 | 0 |
-| Arrival, Fencing | 50,852 | 0 |
+| Arrival, Fencing | 49,377 | 0 |
 | Balance | 3 | 0 |
-| Calls: a sum | 42,221 | 0 |
+| Calls: a sum | 42,928 | 0 |
 | Deadlines | 18 | 0 |
-| Declared files | 174 | 0 |
+| Declared files | 172 | 0 |
 | Done once | 6 | 0 |
 | Drain | 97 | 0 |
 | Encryption | 3 | 0 |
-| Ending | 322 | 0 |
-| Exact: rounded strips | 20,938 | 0 |
-| Exchange, Exact | 413,414 | 0 |
-| Fence | 50,819 | 0 |
+| Ending | 322 | 1 |
+| Exact: rounded strips | 20,300 | 0 |
+| Exchange, Exact | 421,245 | 0 |
+| Fence | 49,348 | 0 |
 | Foreign files | 3 | 0 |
-| Once: a signal | 50,852 | 0 |
-| Once: an atomic or a lock | 60,972 | 0 |
-| One side | 4,219 | 0 |
-| Progress | 6,400 | 0 |
-| Recover | 165 | 0 |
+| Once: a signal | 49,377 | 0 |
+| Once: an atomic or a lock | 59,193 | 0 |
+| One side | 4,435 | 0 |
+| Progress | 6,195 | 0 |
+| Recover | 167 | 0 |
 | Rehearsal | 6 | 0 |
-| Same result | 974 | 0 |
-| Same result: drawn programs' files | 45 | 0 |
-| Saved: the latest, for all | 830 | 0 |
-| Saved: the restored bits | 2,683 | 0 |
-| Scope | 50,794 | 0 |
-| Standard output | 5,042 | 0 |
-| Status | 139 | 0 |
+| Same result | 972 | 0 |
+| Same result: drawn programs' files | 276 | 0 |
+| Saved: the latest, for all | 842 | 0 |
+| Saved: the restored bits | 2,727 | 0 |
+| Scope | 49,312 | 0 |
+| Standard output | 4,996 | 0 |
+| Status | 138 | 0 |
 | Strangers | 2 | 0 |
 | The case ran to its end | 119 | 0 |
-| Told | 336 | 0 |
-| Told: the rank named | 336 | 1 |
+| Told | 346 | 0 |
+| Told: the rank named | 346 | 0 |
 | Tools | 25 | 0 |
 | Upgrade | 9 | 0 |
 
-- Faults: 879 flipped bit, 325 power off, 83 kill, 29 resize, 12 pause, 12 drain, 11 hang, 10 full disk, 9 cut, 7 memory limit, 6 cut pair, 2 damaged disk
+- Faults: 874 flipped bit, 316 power off, 93 kill, 39 resize, 12 pause, 11 hang, 10 full disk, 9 cut, 7 memory limit, 7 drain, 6 cut pair, 2 damaged disk
 - The slowest error came after 2.41 s.
 - Planted violations caught: 28 of 28
-- Cases with a violation: puts-shmem-heap
+- Cases with a violation: memory-launcher
 
 <!-- end -->
+
+The run before, of the same cases at 07322388, had one violation too. Both are among the findings.
 
 The violations are planted in the records of two cases, one at a time. None was planted in the library, but the checker did object to the bugs below.
 
@@ -84,6 +86,7 @@ The first three were at 9837de8f. The 71 cases of kills, cuts and moves that cam
 | [Standard output that met a full disk was missing after a resumption](bugs/output-on-a-disk-that-was-full.md#the-standard-output), with status 0 | The job now says so, and ends with 65 |
 | [A local file kept the job on a host where it could not start](bugs/local-file-holds-a-broken-host.md) | Fixed |
 | [An atomic's error named a survivor that had just exited](bugs/transfer-names-a-survivor.md), in `puts-shmem-heap` at 07322388 | Open. The checker still objects to it. |
+| [A launcher with no addresses left aborted](bugs/launcher-out-of-addresses.md), in `memory-launcher` at fe6d1ab5 | Open. The job went on without it. |
 
 ## What went wrong with the check
 

@@ -11,3 +11,5 @@
 **Test.** `launch.OwnAddressLimit`.
 
 **Cost.** None.
+
+**Still open,** by [the last check](../last-check.md) at fe6d1ab5. A running launcher's limit was lowered to what it already used, or less, and it died of an uncaught `bad_alloc`. A spare took its ranks, and the result was right. It has no test.
