@@ -58,3 +58,37 @@ A model that wrote none of them read these, and ran nothing. The last two rows a
 | `fortran.sent_types`, the tests of `_Fork` | Weaker on other toolchains only | gfortran 16 cannot link the first, and glibc 2.28 lacks the second. |
 | `fortran.forms`, `fortran.kept_types` | Weaker from gfortran 15 on | Refusals that now stop the program are left to `fortran.allocatables`, which has two forms of them. |
 | `fortran.fields`, `launch.ServingPmix` | As strict | The test's own procedures take no polymorphic dummy, and the wrapper drops one more variable. |
+
+## The changes for 0.3.0, from 9837de8f on
+
+A model that wrote none of them read every test that lost or changed a line, and three earlier changes. It built nothing, and ran only the program of the last section.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `stalls`' fixture | As strict | The unlucky port and the waiting room act only in the new test. The flaky test is unchanged, and the detector was fixed. |
+| `assert_no_step_repeated`, in `resize` | As strict | The same comparison, of one reading in place of two. |
+| Two cases of `python.ShortShots` | As strict, for today's rule | The assertions are the same. A comprehension now gets no object, which `python.WrappedSteps` tests. |
+| `known_bug.mixed_programs`, now `launch.RunTwice` | **Weaker** in its aim, stricter as a check | It asked that the two runs never join, and was expected to fail. They still join. It now demands status 1, the message and no restart. The control must now exit with 0 too. |
+| `known_bug.fortran.TwoWayReaderOfAPipe`, now in `fortran.Output` | Stricter | It must pass, and the program's input is checked as well. |
+| The store simulator's delivery | As strict | For some commits a second body was ignored. Exactly one is demanded again. |
+| Its hosts' loads, in jobs of 128 or more | As strict | The set-up reports what the service does. No assertion changed. |
+| `Bundles`, `Unclaimed`, `ThreadedJob`, `run` in `resume_test.py` | As strict | They follow a type or a default. |
+| `Places` | Stricter | A refusal needs its status and its words. |
+| The audit's `tally.py` | As strict | It judged nothing. It now prints its counts, and leaves the manual alone. |
+| `halo.damaged` (92ed60d8) | As strict | The test is unchanged. Each edge still has one draw in a step, at the same rate, and the draws now come in a fixed order. |
+| `fortran.allocatables` (4f776009) | As strict | The array is freed after the last assertion, so the leak checker can still see the library's leaks. |
+| The long or timed sanitized tests (0e1df887) | **Weaker** | Their plain builds still run, but `.ci/run` no longer looks for races and bad accesses in them, or runs the open bugs that show only sometimes. A new measurement can move a test out with no review. [`--all` must pass before a release](quick-ci.md), and **had not run** at this reading. |
+
+### Three older weakenings
+
+| Test | Verdict | Why |
+|---|---|---|
+| `pmi.RejectedCalls` | As strict | Its case with ICMP is back since 2e3bc05f, word for word. |
+| Three units of `fortran.Output` | As strict | All four files must again have 1,000 letters beside the thread, with no declaration. With a static runtime, which is a new case, three need only be named. |
+| Two cases of `streams.Standard` | **Weaker,** and accepted | Before 572eba8d, what went straight to `cout`'s buffer beside an idle or spinning thread had to come out unaided. Now it must if the program declares its flush, and otherwise a resumption must exit with 65 and name the output. The same has since become true of `ofstream` and three cases with a parked thread. No loss passes in silence, but less is saved, since [the old flush raced](bugs/flushes-beside-threads.md). |
+
+### A new test that accepts too much
+
+In `files.FromCxx`, three threads append to one file, and either of two warnings passes. The vaguer came in 261 runs of 640, on a busy machine. So the saves often have no note of that file.
+The likely cause is that a write dates a file before it lengthens it. A thread that opens the file in between sees a later time and the same length, which `StepFiles::on_opening` takes for another rank's rewriting.
+By the same reading, `StepFiles::judge` would take the first repeated append for a write in place, and **not name the file at all.** That was not seen: all 640 runs named it. A cure, untried, is to pass over one such opening before judging.
