@@ -91,4 +91,5 @@ A model that wrote none of them read every test that lost or changed a line, and
 
 In `files.FromCxx`, three threads append to one file, and either of two warnings passes. The vaguer came in 261 runs of 640, on a busy machine. So the saves often have no note of that file.
 The likely cause is that a write dates a file before it lengthens it. A thread that opens the file in between sees a later time and the same length, which `StepFiles::on_opening` takes for another rank's rewriting.
-By the same reading, `StepFiles::judge` would take the first repeated append for a write in place, and **not name the file at all.** That was not seen: all 640 runs named it. A cure, untried, is to pass over one such opening before judging.
+By the same reading, `StepFiles::judge` took the first repeated append for a write in place, and **did not name the file at all.** All 640 runs named it, but a step that dates the file by hand showed the hole every time.
+Such an opening is now passed over, and the next one or the next save judges the file. `files.OpenedBySteps` has that case. The note can still be lost, which makes the warning vaguer.

@@ -161,6 +161,11 @@ class OpenedBySteps(Undeclared):
                     self.stepping(each_step)
                     self.assert_in_doubt(self.job(death), f"the file 'report' {words}")
 
+    def test_so_it_is_if_it_is_opened_inside_anothers_write(self) -> None:
+        """A write dates the file before it lengthens it."""
+        self.stepping("put('', 'a'), os.utime(name, ns=(0, os.stat(name).st_mtime_ns + 1)), put('', 'a'), put(f'{step}\\n', 'a')")
+        self.assert_in_doubt(self.job("8"), "the file 'report' .* twice")
+
     def test_so_it_is_after_a_rejoin_and_in_a_new_job(self) -> None:
         self.stepping("put(f'{step}\\n', 'a')")
         self.assert_in_doubt(self.job("8", REJOIN=1), "the file 'report' has the output of the repeated steps twice")

@@ -17,6 +17,11 @@ std::string series_of(std::string name) {
   return name;
 }
 
+// A write dates a file before it lengthens it, and another thread or rank can open it in between.
+bool may_be_inside_an_append(const Opening& earlier, const Opening& later) {
+  return earlier.how == How::kAppending && later.length == earlier.length;
+}
+
 }  // namespace
 
 void StepFiles::begin(const std::string& name, const FileNote& note) {
@@ -136,7 +141,8 @@ void StepFiles::on_opening(const std::string& name, const Opening& opening, bool
       file.found = Found{.length = opening.length, .is_after_loop = !is_in_loop};
     file.is_carried = early.has_value();
   }
-  judge(name, file, opening.length, opening.written_at, doubts);
+  if (!file.found || !file.found->opening || !may_be_inside_an_append(*file.found->opening, opening))
+    judge(name, file, opening.length, opening.written_at, doubts);
   if (file.found && !file.found->opening) file.found->opening = opening;
   // Another rank has emptied it in between. Threads may log their openings out of order.
   if (file.latest && opening.how == How::kAppending && opening.length <= file.latest->length &&
