@@ -7,6 +7,59 @@ But those were of other machines and [another floor](calls-and-wake-ups.md#the-f
 
 Unless a line says otherwise, that is a quiet virtual machine with 32 cores of an AMD EPYC. Each series had a fresh one, so compare only within a row. Single runs of a second lie up to a tenth apart.
 
+## Against the release
+
+The first series is of 9837de8f, and the later ones have the two changes below. Each cell is the release's mean, and then ours, of three to eight runs.
+
+| Not sealed; steps a second unless it says otherwise | First series | Later ones |
+|---|---|---|
+| 27 ranks on 8 cores, TCP: stamped | 801, 794 | 882, 871 |
+| The same, a raw wavefield | 540, 569 | 627, 648 |
+| 27 ranks on 32 cores, TCP: puts | 2,400, 2,240 | 3,090, 3,150 |
+| The halo object | 2,990, 2,790 | 3,290, 3,200 |
+| Its outboxes and inboxes | 2,550, 2,540 | 2,900, 2,960 |
+| The grid | 2,440, 2,350 | 2,700, 2,790 |
+| The same on shared memory: puts | 23,700, 22,800 | 25,200, 25,600 (medians) |
+| The halo object | 23,600, 24,000 | 28,400, 28,200 |
+| The grid | 4,900, 4,680 | 5,530, 5,400 |
+| The grid, 8 ranks: TCP | 3,750, 3,360 | 3,420, 3,420 (medians); 4,060, 3,900 |
+| Shared memory | 10,700, 10,060 | 9,320, 9,880 (medians); 11,900, 11,510 |
+| 216 ranks, TCP: raw | 164, 159 | 163, 159 |
+| Compressed | 53, 63 | 54, 65 |
+| A rank's µs at 200 steps a second | 445, 437 | 469, 451 (medians) |
+| Strips of 3,000 bytes on shared memory: C; Fortran; Python | 60,300, 60,000; 55,200, 59,700; 8,480, 8,160 | 58,900, 58,400; 58,200, 57,600; 7,450, 7,460 |
+| Of 50,000 | 6,750, 6,070; 6,360, 6,280; 3,600, 3,750 | 6,110, 6,110; 5,530, 5,160; 3,540, 3,550 |
+| Of 1,400,000; later, one run | 56, 54; 47, 44; 30, 31 | 68, 64; 42, 42; 36, 38 |
+| An 8-byte put over TCP, µs | 7.5, 7.6 | 8.7, 8.8; 7.1, 7.1 |
+| Millions of those a second: shared memory | 13.8, 24.6 | 13.0, 21.4 |
+| **TCP** | 2.81, 2.72 | **2.90, 2.69; 2.95, 2.72** |
+| **Puts with 1% of strip-sized packets lost:** runs of 1 s | | **1,930, 1,780;** 1,770, 1,640 (medians) |
+| Runs of 7 s | | **1,860, 1,770** |
+| With 1% of 1,500-byte packets lost | | 464, 451 |
+
+**Two figures have fallen, and we found that too late to mend them.** Both still lead the peers, under loss by 2.65 times. Several others are 2% to 3% lower in most series, which these runs cannot tell from nothing.
+
+- Under loss we were behind in 11 pairs of 12. Part of it goes in longer runs, as it would if it came from reading TCP's counts only ten times a second, and from wanting six losses before a path is tuned. That is a guess: neither was switched off.
+- A small put takes 27 ns more. One profile of each build was too noisy to say where.
+
+## The targets
+
+| | Aim | Measured | What stops it |
+|---|--:|---|---|
+| What sealing adds to the release's compressed step, 216 ranks | 5% | −12%, −11%; over today's unsealed step, 3% and 2% | Met |
+| To its raw step: 27 ranks on 8 cores | 20% | 23%, 15%; stamped, 33% and 27% | Twelve passes of the cipher are at least 68 µs, which is 15% of that step and 21% of the stamped one |
+| 216 ranks | 20% | 38%, 43% | Memory: a sealed strip is copied into the kernel and again into the inbox. Those were 17,000 samples, where staging took 3,000. |
+| To an 8-byte put | 1 µs | 0.2, 0.2 | Met |
+| 27 ranks on 8 cores, of the floor | 1.1 | 0.88, 0.85; on a busy Xeon 0.73. The release made 0.89 and 0.86. | Our copies take 82 µs, and the floor's 135. All else takes 328 against 195: splices, peeks, yields and our own code, in no function over 26 µs. |
+| The same, sealed | 0.95 | 0.68, 0.68, 0.65; on the Xeon 0.52 | The cipher alone caps it at 0.80 of a floor of 265 µs, and the copy of checked bytes to the inbox, 46 µs, at 0.70 |
+| The grid over the best of its peers' 14 ways | 1.3 | 1.25 (1.18 to 1.27); [on another machine](strips-as-they-come.md#where-one-machine-stands) 0.89 to 1.23 | It makes the peers' passes over a strip. Without the staging buffer it loses the fifth by which it leads. |
+| The same, sealed | 1.1 | 0.88 (0.84 to 0.88) | By calculation the cipher alone takes 1.25 to 1.0 |
+| 216 ranks, compression on over off | 0.55 | 0.41, 0.39; sealed 0.54, 0.56 | [The memory's bandwidth](cheaper-exact-strips.md#processor-time) |
+| A barrier, and a small sum, of the best MPI's time | 0.7 | 1.04, 1.05; the release 1.60, 1.34 | Not studied here; see [the flat round](flat-round.md) |
+| Small puts on shared memory, over the best peer | 2 | 1.96 (1.79 to 2.08); the release 1.36 | Within the noise |
+
+Not timed again: the count of system calls, `bench/patterns`, start-up, the peers with 216 ranks or small packets, and anything on real machines.
+
 ## What each change gains
 
 Rates over that of the library as it was, from `halyard bench halo --variant`, with the 95% interval. One variant that was given twice came out at 0.97 to 1.01 of itself. [The patch](trials/sealed-step-switches.patch) has the switches, for 9837de8f.
