@@ -207,6 +207,7 @@ describe the old one, which commit d20d084 has.
 | [outside-audit](outside-audit.md) | An audit that does not know the code |
 | [half-way-check](half-way-check.md) | Which promises a model checked half-way through this round, and what it found |
 | [last-check](last-check.md) | Which promises a model checked at the end of this round, on which commit, and what it found |
+| [released-programs](released-programs.md) | Do 0.2.0's programs still run, and its checkpoints still open? |
 | [attacking-the-code](attacking-the-code.md) | What a hostile reading found |
 | [thread-sanitizer](thread-sanitizer.md) | What it is told, and why |
 | [audit-record](audit-record.md) | Every run of that audit, and those that failed |

@@ -42,5 +42,6 @@ To trust descriptors that the executable opens itself would make each static cop
 - An open SQLite database is named if its repeated steps change no byte, since its first change is then a new row. So is one with a write-ahead log and `locking_mode = exclusive`.
 - So is [an HDF5 file in which steps replace a dataset or a text](rows-that-steps-add.md#what-the-bytes-do-not-tell).
 - So is an open progress file that is cut before it is written, or never, and a log that is written anew before the restore.
+- So is a small file that each step reads and writes back, if all its numbers fall from step to step, as the steps that are left do. It [looks like a total](../released-programs.md#a-countdown-looks-like-a-total).
 - The loader still complains if `execl` or a static program starts a 32-bit child, or a script names one as its interpreter. With a space in Halyard's path, it does for a program that starts after its rank has ended, or cannot see that in `/proc`.
 - A snapshot that one step writes with "w" and then "a" draws a needless warning, for up to four files. The status stays 0.
