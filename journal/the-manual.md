@@ -21,13 +21,13 @@ Every page was written again, beside the headers and the `--help` of its subject
 | Pages | Before | After |
 |---|--:|--:|
 | Tutorials | 8,441 | 4,971 |
-| How-to pages for a program | 6,865 | 3,701 |
+| How-to pages for a program | 6,865 | 3,704 |
 | How-to pages for running jobs | 8,753 | 4,060 |
 | The two pages of rules | 4,386 | 1,732 |
-| The rest of the reference | 6,017 | 4,361 |
+| The rest of the reference | 6,017 | 4,404 |
 | Promises, limits, known issues and the audit | 5,421 | 3,334 |
 | The index and the architecture | 1,464 | 1,458 |
-| **All** | **41,347** | **23,617** |
+| **All** | **41,347** | **23,663** |
 
 **Not all of that is deletion.** These words only moved, so the honest saving is smaller than the count:
 
@@ -37,7 +37,7 @@ Every page was written again, beside the headers and the `--help` of its subject
 | [The benchmarks' guide](../bench/README.md) | 880 | The JSON's keys, the event log's events, and three tables that compare Halyard with itself |
 | Headers, docstrings and `--help` | 370 | Details of single calls and columns |
 
-About 300 more were only the bars of tables that lost a column. So about 12,700 words are gone for good.
+About 300 more were only the bars of tables that lost a column. So about 12,600 words are gone for good.
 
 | Cut | Why it could go |
 |---|---|
