@@ -22,7 +22,6 @@ describe the old one, which commit d20d084 has.
 | [narrowed-promises](narrowed-promises.md) | Could the stronger words of three promises be made true? |
 | [pages-that-disagreed](pages-that-disagreed.md) | Where two pages contradicted each other, which was right? |
 | [the-manual](the-manual.md) | How is the manual arranged, and what made it shorter? |
-| [finer-rules](finer-rules.md) | Which details of the policies does the manual leave out? |
 | [mesh](mesh.md) | Why do launchers talk to each other directly? |
 | [slow-is-not-lost](slow-is-not-lost.md) | How does a store tell a slow link or disk from a lost one? |
 | [the-store](the-store.md) | How do the hosts keep, repair and find the checkpoints? |

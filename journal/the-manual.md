@@ -33,11 +33,14 @@ Every page was written again, beside the headers and the `--help` of its subject
 
 | To | Words | What |
 |---|--:|---|
-| [The policies' finer points](finer-rules.md) | 3,500 | Thresholds, orders of preference, cases whose message names the cure, and the examples' SEG-Y conventions |
+| The journal, for an hour | 3,500 | Thresholds, orders of preference, cases whose message names the cure, and the examples' SEG-Y conventions |
 | [The benchmarks' guide](../bench/README.md) | 880 | The JSON's keys, the event log's events, and three tables that compare Halyard with itself |
 | Headers, docstrings and `--help` | 370 | Details of single calls and columns |
 
 About 300 more were only the bars of tables that lost a column. So about 12,600 words are gone for good.
+
+**The first of those went back into the manual,** as [Finer points](../docs/finer-rules.md). They are rules that a user can meet, three pages had to link to them, and the journal is not kept true of today's product.
+So `docs/` has about 27,000 words, and **the aim of 24,000 is missed** by that one page. Only a product with fewer rules would remove it.
 
 | Cut | Why it could go |
 |---|---|
@@ -49,7 +52,7 @@ About 300 more were only the bars of tables that lost a column. So about 12,600 
 The program for `halyard_file_open` and the one for a pair of functions were cut too, and then put back, since a recipe that the tests run is worth its 130 words.
 The changelog fell from 5,173 words to about 2,400. Its gains are ten lines, and of older versions only the upgrade steps remain.
 
-**What it costs.** [The audit](../tests/audit/README.md) was written from the longer manual, so some of its cases now check a rule that only the journal states. No newcomer has tried the shorter manual.
+**What it costs.** No newcomer has tried the shorter manual.
 Its claims were compared with the headers and `--help`, and its programs run, but the rules were not each tried again.
 
 **A find on the way.** Running 0.2.0's manual, built with 0.2.0, on the new library showed that [Fortran programs crashed](bugs/fortran-soname.md#again-before-030). Its twelve programs in C and Python passed, and Devito's was not run.
