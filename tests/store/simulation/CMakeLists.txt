@@ -1,7 +1,9 @@
 set_directory_properties(PROPERTIES LABELS one_thread)
-halyard_unit_tests(store_simulation)
+halyard_unit_tests(store_simulation SHARDS 10)
 target_link_libraries(store_simulation_test PRIVATE halyard_launcher_store halyard_launcher_paxos)
-set_tests_properties(store_simulation PROPERTIES TIMEOUT 1200) # it takes seven minutes under ASan
+foreach(shard RANGE 1 10) # five of the cases take minutes each under ASan
+  set_tests_properties(store_simulation.${shard} PROPERTIES TIMEOUT 1200)
+endforeach()
 
 set(open_bug $<TARGET_FILE:store_simulation_test> --gtest_also_run_disabled_tests)
 halyard_known_bug(stalled_disk_of_two_hosts SHOWS "the healthy host cannot save" COMMAND ${open_bug}
