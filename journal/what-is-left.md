@@ -33,11 +33,11 @@ No outside user has tried `--balance` since its policy changed, nor the archive,
 ## Failures
 
 - **A save costs 0.14 s on 128 machines, and 0.9 s with 64 MiB on each rank.** [88% useful needs 0.08 s, and 80% with 64 MiB needs 0.4 s](save-at-size.md#what-stands-in-the-way).
-- [3,920 ranks have run](where-the-time-goes.md), and that page says what stands in the way. That run predates the three-axis coder and the slow step's packets, and its checksum was compared only through the first two faults. Nothing has run with fifty real hosts lost.
+- [4,096 ranks have run on the released code](last-run-at-size.md), with the right final checksums, and that page says what stands in the way. Fifty lost hosts still wait 1.5 s for a timer, and two errors on starved machines took over 3 s. The machines were too crowded to show a gain in steps, saves or restarts.
 - [Large saves](large-saves.md#on-a-quiet-machine): a GiB is saved in 3.3 s, where the aim is 2. Saves to disks are not compressed, which would halve them.
 - [Rebuilding](waves.md) 1 GiB takes 2.1 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
 - The model of 10,000 hosts leaves out processor time and the table of endpoints.
-- [A restart has eight rounds](fewer-rounds.md), which has not been timed at size. The record's simulator has no real `WorldPart`.
+- [A restart has eight rounds](fewer-rounds.md), whose gain could not be seen at size. The record's simulator has no real `WorldPart`.
 
 ## Other shapes
 

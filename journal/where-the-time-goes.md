@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[A later run](last-run-at-size.md) has the same table for the released code.
+
 ## The question for real machines
 
 At [490 machines](full-size.md) the typical step was several times what a machine's own work needs, and we only guessed why. One machine cannot say, since the cause is thought to be the slowest of hundreds.
