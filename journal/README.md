@@ -229,6 +229,7 @@ describe the old one, which commit d20d084 has.
 | [deputies](trials/deputies.patch) | [restart-at-size](restart-at-size.md) | No: four files of `tools/launcher/record` have changed |
 | [divert-exports](trials/divert-exports.patch) | [libraries that a step loads](bugs/snapshots-that-another-clears.md#the-testers-other-gaps) | Not tried |
 | [shots-on-own-ranks](trials/shots-on-own-ranks.patch) | [lock-step](lock-step.md) | No: three files of `examples/seismic` have changed |
+| [plain-frames-apart](trials/plain-frames-apart.patch) | [against-the-release](against-the-release.md#the-two-that-fell) | No: it is for later code |
 | [half-may-be-sick](trials/half-may-be-sick.patch) | [a sick holder](bugs/sick-holder-fails-every-save.md) | No: it is for later code |
 | [save-at-a-loops-end](trials/save-at-a-loops-end.patch) | [moves that cost work](bugs/moves-that-cost-work.md) | No: it is for later code |
 | [unseen-claims-stand](trials/unseen-claims-stand.patch) | [a second job](bugs/second-job-that-sees-no-lock.md) | No: it is for later code |

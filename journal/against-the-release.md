@@ -37,10 +37,40 @@ The first series is of 9837de8f, and the later ones have the two changes below. 
 | Runs of 7 s | | **1,860, 1,770** |
 | With 1% of 1,500-byte packets lost | | 464, 451 |
 
-**Two figures have fallen, and we found that too late to mend them.** Both still lead the peers, under loss by 2.65 times. Several others are 2% to 3% lower in most series, which these runs cannot tell from nothing.
+**Two figures have fallen, and [we could not mend them](#the-two-that-fell).** Both still lead the peers, under loss by 2.65 times. Several others are 2% to 3% lower in most series, which these runs cannot tell from nothing.
 
-- Under loss we were behind in 11 pairs of 12. Part of it goes in longer runs, as it would if it came from reading TCP's counts only ten times a second, and from wanting six losses before a path is tuned. That is a guess: neither was switched off.
-- A small put takes 27 ns more. One profile of each build was too noisy to say where.
+## The two that fell
+
+Neither is the price of the cipher or of the checksum, which are not used within one machine. We narrowed each to a stretch of the history, and found no single line to blame.
+
+| Means of runs in random order | Steps a second at 1% loss; ten runs of 2,000 steps | Millions of small puts a second; eight runs |
+|---|--:|--:|
+| 48d5a931 | 1,840 | 2.98 |
+| 6c37edc9, before the frames were sealed | 1,850 | 2.90 |
+| d5c708af, with the seals and their cipher | 1,810 | 2.86 |
+| 16511d1e, with [fewer wake-ups](calls-and-wake-ups.md) and [the new repair](slowest-repair.md) | 1,740 | 2.86 |
+| 489f8679, with [the shorter put](small-puts.md) | 1,730 | 3.04 |
+| febe7897 | 1,680 (nine runs) | 2.83 |
+| The same, with a resend's copy always made by `memcpy` | 1,620 | |
+| The same, with [the rare cases in functions apart](trials/plain-frames-apart.patch) | | 2.85 |
+
+A mean is good to about 40 steps, or 0.05 million. The first runs are left out, since other tenants took the machine's cores and every build fell, under loss to as little as 340.
+
+**A small put** does a little more in each layer. By callgrind, a put that is sent at once takes 2,563 instructions, where it took 2,462. About 30 are the choice between a sealed path and a plain one, about 40 ask whether the frame is a strip of a slow exchange, and 11 whether its payload lies still; the call itself has become 22 shorter.
+That is 4%, and the fall is 5% to 8%. The rate was the release's at 489f8679, and the link's next changes were [those for slow steps](packets-in-a-slow-step.md). But the patch that steps round most of those instructions gained nothing that we could see, so it stays out.
+
+**Under loss** most of the fall lies between d5c708af and 16511d1e. We had guessed that it came from reading TCP's counts only ten times a second, or from wanting six losses before a path is tuned. That was wrong:
+
+| Fifteen runs of 2,000 steps, in random order | Mean | Range |
+|---|--:|---|
+| 48d5a931 | 1,840 | 1,289 to 2,072 |
+| febe7897 | 1,685 | 1,463 to 1,878 |
+| Without `kCleanSamplePeriod` | 1,690 | 1,507 to 1,946 |
+| Without `kLeastLossesForHeavy` | 1,665 | 1,289 to 1,822 |
+| Without either | 1,705 | 1,498 to 1,893 |
+| With idle timers left to run out, and no early review | 1,680 | 1,503 to 1,884 |
+
+A series with all three off, and with 1,000 untimed steps first, was spoilt by other tenants: every variant fell below 1,000 at times. Its best runs hint that the builds are level once they are warm, but the runs of 7 s above say otherwise.
 
 ## The targets
 

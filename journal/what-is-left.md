@@ -25,7 +25,7 @@ No outside user has tried `--balance` since its policy changed, nor the archive,
 
 ## The step
 
-- Today's data path has not been shown to make more steps than the one before it on real machines. Sealed raw strips cost 15 to 43% more than in release 0.2, and [27 ranks on eight cores make 0.68 of the floor](against-the-release.md#the-targets). Over TCP, small puts and steps under 1% loss are 5 to 8% slower than in that release, for no known cause. [The cipher](which-cipher.md) has not run on Arm.
+- Today's data path has not been shown to make more steps than the one before it on real machines. Sealed raw strips cost 15 to 43% more than in release 0.2, and [27 ranks on eight cores make 0.68 of the floor](against-the-release.md#the-targets). Over TCP, small puts and steps under 1% loss are 5 to 9% slower than in that release. [Each fall is narrowed to a few commits](against-the-release.md#the-two-that-fell), and neither is explained in full. [The cipher](which-cipher.md) has not run on Arm.
 - [A slow step under loss](packets-in-a-slow-step.md) still draws acknowledgements and probes. Batches for each host have not been tried with eight ranks on a host.
 - [A cheaper checksum](cheaper-exact-strips.md) could serve on the wire alone.
 - The loss at 0.1% has not been timed on quiet machines.
