@@ -25,54 +25,54 @@ The faults are real signals, packets that a bridge drops, bits that a switch fli
 ## The latest run
 
 <!-- tally -->
-Commit fe6d1ab5, SEED=76607: 119 cases in 10.7 minutes on 5 cores. Load average 34.
+Commit 3a854947, SEED=79529: 119 cases in 7.2 minutes on 7 cores. Load average 17.
 
 | Promise | Checks | Violations |
 |---|--:|--:|
 | Answer: nobody healthy fails | 22 | 0 |
-| Answer: within 3 s | 346 | 0 |
+| Answer: within 3 s | 340 | 0 |
 | Apart | 20 | 0 |
-| Arrival, Fencing | 49,377 | 0 |
+| Arrival, Fencing | 51,139 | 0 |
 | Balance | 3 | 0 |
-| Calls: a sum | 42,928 | 0 |
+| Calls: a sum | 42,742 | 0 |
 | Deadlines | 18 | 0 |
-| Declared files | 172 | 0 |
+| Declared files | 174 | 0 |
 | Done once | 6 | 0 |
 | Drain | 97 | 0 |
 | Encryption | 3 | 0 |
-| Ending | 322 | 1 |
-| Exact: rounded strips | 20,300 | 0 |
-| Exchange, Exact | 421,245 | 0 |
-| Fence | 49,348 | 0 |
+| Ending | 322 | 0 |
+| Exact: rounded strips | 20,370 | 0 |
+| Exchange, Exact | 418,968 | 0 |
+| Fence | 51,108 | 0 |
 | Foreign files | 3 | 0 |
-| Once: a signal | 49,377 | 0 |
-| Once: an atomic or a lock | 59,193 | 0 |
-| One side | 4,435 | 0 |
-| Progress | 6,195 | 0 |
-| Recover | 167 | 0 |
+| Once: a signal | 51,139 | 0 |
+| Once: an atomic or a lock | 61,304 | 0 |
+| One side | 4,234 | 0 |
+| Progress | 6,462 | 0 |
+| Recover | 166 | 0 |
 | Rehearsal | 6 | 0 |
-| Same result | 972 | 0 |
-| Same result: drawn programs' files | 276 | 0 |
-| Saved: the latest, for all | 842 | 0 |
-| Saved: the restored bits | 2,727 | 0 |
-| Scope | 49,312 | 0 |
-| Standard output | 4,996 | 0 |
-| Status | 138 | 0 |
+| Same result | 944 | 0 |
+| Same result: drawn programs' files | 165 | 0 |
+| Saved: the latest, for all | 830 | 0 |
+| Saved: the restored bits | 2,672 | 0 |
+| Scope | 51,074 | 0 |
+| Standard output | 5,057 | 0 |
+| Status | 139 | 0 |
 | Strangers | 2 | 0 |
 | The case ran to its end | 119 | 0 |
-| Told | 346 | 0 |
-| Told: the rank named | 346 | 0 |
+| Told | 340 | 0 |
+| Told: the rank named | 340 | 1 |
 | Tools | 25 | 0 |
 | Upgrade | 9 | 0 |
 
-- Faults: 874 flipped bit, 316 power off, 93 kill, 39 resize, 12 pause, 11 hang, 10 full disk, 9 cut, 7 memory limit, 7 drain, 6 cut pair, 2 damaged disk
+- Faults: 928 flipped bit, 318 power off, 90 kill, 33 resize, 12 pause, 11 hang, 10 full disk, 9 cut, 9 drain, 7 memory limit, 6 cut pair, 2 damaged disk
 - The slowest error came after 2.41 s.
 - Planted violations caught: 28 of 28
-- Cases with a violation: memory-launcher
+- Cases with a violation: no_restarts-shmem-kill
 
 <!-- end -->
 
-The run before, of the same cases at 07322388, had one violation too. Both are among the findings.
+The two runs before, of the same cases at 07322388 and fe6d1ab5, had one violation each too. All are among the findings: this run's is the error that names a survivor.
 
 The violations are planted in the records of two cases, one at a time. None was planted in the library, but the checker did object to the bugs below.
 

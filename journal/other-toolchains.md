@@ -110,7 +110,7 @@ Serving it means a second listener, and probably starting the server before the 
 | Suite | Commit | Result, on shared memory and on TCP |
 |---|---|---|
 | shmem4py | `dca6474` | 110 of 110 |
-| SHMEMVV | `3feefcb` | 248 of 249. C11's `shmem_sync_all` fetches a PE's result before it is stored, and passes with a barrier there. |
+| SHMEMVV | `3feefcb` | 249 of 249 at 3a854947, and 248 in earlier runs. C11's `shmem_sync_all` fetches a PE's result before it is stored, and passes with a barrier there. |
 | The Parallel Research Kernels, by their CMake build | `eee90def` | 3 of 3 |
 
 Our four tests of Devito pass with its `e63a638`, codepy 2019.1 and Open MPI 4.1.6. `pip install git+file://...` gave a package that ran `wave2d.py` through a lost host, with a calm run's checksum.

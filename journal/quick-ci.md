@@ -107,3 +107,8 @@ The guesses for the first were a spurious restart, a data race, or a race betwee
 By 48d5a931 the whole took 28 minutes. By the measurements of that time, the tests reserved 24,600 core-seconds: 6,800 plain, 4,200 sanitized ones of under 20 s with no deadline, and 13,500 the other sanitized ones.
 `.ci/run` now leaves those last, and the open bugs that show only sometimes, to `--all`. A limit of 10 s would save 1,900 more, and one of 30 s cost 1,100 more. A sanitized test that has not been measured runs, since it is new.
 Those figures are calculated. The short run is weaker where threads meet real faults, so `--all` must pass before a release.
+
+## The run before 0.3.0
+
+At d476b2f0, `.ci/run --all` took 36 minutes on 28 cores. Of 2,930 tests, seven were skipped, and one failed: `store_simulation` met its limit of 1,200 s under ASan, with no case failed.
+The simulator had grown from 29 s to 156 s in the plain build, and its sanitized time had not been measured again, since the short run leaves it out. Its cases are now dealt among ten tests, with the same seeds.

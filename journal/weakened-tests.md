@@ -77,7 +77,7 @@ A model that wrote none of them read every test that lost or changed a line, and
 | The audit's `tally.py` | As strict | It judged nothing. It now prints its counts, and leaves the manual alone. |
 | `halo.damaged` (92ed60d8) | As strict | The test is unchanged. Each edge still has one draw in a step, at the same rate, and the draws now come in a fixed order. |
 | `fortran.allocatables` (4f776009) | As strict | The array is freed after the last assertion, so the leak checker can still see the library's leaks. |
-| The long or timed sanitized tests (0e1df887) | **Weaker** | Their plain builds still run, but `.ci/run` no longer looks for races and bad accesses in them, or runs the open bugs that show only sometimes. A new measurement can move a test out with no review. [`--all` must pass before a release](quick-ci.md), and **had not run** at this reading. |
+| The long or timed sanitized tests (0e1df887) | **Weaker** | Their plain builds still run, but `.ci/run` no longer looks for races and bad accesses in them, or runs the open bugs that show only sometimes. A new measurement can move a test out with no review. [`--all` must pass before a release](quick-ci.md), and had not run at this reading. [It has since](quick-ci.md#the-run-before-030). |
 
 ### Three older weakenings
 

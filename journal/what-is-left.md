@@ -15,7 +15,10 @@ A saving that was made by default, of an inner loop's first state, [broke a rele
 ## Wrong results
 
 The README lists them. Most are undeclared files that steps change in ways that the library does not see. The next are Fortran's [pointer components and copies on the stack](bugs/fortran-unseen-addresses.md#what-has-no-fix), and [allocatable components from gfortran 15 on](bugs/fortran-newer-compilers.md#what-has-no-fix), where a right program makes the same calls.
-No outside user has tried `--balance` since its policy changed, nor the archive, nor these last fixes.
+[The last check](last-check.md) found two more, both on a disk that was briefly full, and a reader found that `halyard checkpoint export` could write wrong values. Those are fixed. No outside user has tried the archive.
+
+**The watch on undeclared files guesses, and errs both ways.** Some [totals and static children's files](bugs/totals-and-static-children.md) are wrong and not named. [Some right programs](bugs/watch-troubles-right-programs.md) that 0.2.0 ran now end with 65 after a restart, and the last rules added to those.
+Its rules have not met a network file system's clock.
 
 ## Patches that have not been through CI
 
@@ -53,10 +56,11 @@ No outside user has tried `--balance` since its policy changed, nor the archive,
 - The harness sets `HALYARD_INPUTS=/dev/null`, so the fault suites never meet the mark of a finished job. The audit's clients ignore their own logs.
 - Two ranks' lines may split at a save.
 - `SecondPath.IsNotUsedUnderHeavyLoss` has 1% of loss where its forerunner had 0.1%, since light loss now does use the second path.
-- `.ci/run --all` has not run. `tests/measured-use.tsv` was made on a busy machine, and without the tests that only `--all` runs.
+- `.ci/run --all` [ran once](quick-ci.md#the-run-before-030), at d476b2f0. `tests/measured-use.tsv` was made on a busy machine, and without the tests that only `--all` runs.
 - `tests/resize/balanced_test.py` is run by hand, since it depends on a measured pace. So do `balance.DearEnds` and `GoingBack`, which are in CI and fail on an overloaded machine.
-- [The manual](the-manual.md) has 41,000 words, against an aim of 24,000.
+- [The manual](the-manual.md) has 27,000 words, against an aim of 24,000.
 
 ## Scripts of older bugs that now need a setting
 
-Four that resume a job which ended with 0 need `HALYARD_INPUTS=/dev/null`. Sixteen whose program appends to a log, one of those among them, need `HALYARD_IGNORE_FILES=record`. [No better default was found](files-that-no-save-sees.md#judging). `flipped-bit-in-a-signal` looks for plain text, and so needs `HALYARD_ENCRYPT=off`.
+Of 208, 182 are right as they are, five of Devito's among them. Three show as they did in 0.2.0, and their pages say why no fix exists. One needs mpi4py on MPICH 5, and was not run. The other 22 are right with a setting.
+Two needed `HALYARD_SAME_WORK=on` in 0.2.0 too. Four that resume a job which ended with 0 need `HALYARD_INPUTS=/dev/null`. Sixteen whose program appends to a log, one of those among them, need `HALYARD_IGNORE_FILES=record`. [No better default was found](files-that-no-save-sees.md#judging). `flipped-bit-in-a-signal` looks for plain text, and so needs `HALYARD_ENCRYPT=off`.
