@@ -86,7 +86,7 @@ A model that wrote none of them read every test that lost or changed a line, and
 | `pmi.RejectedCalls` | As strict | Its case with ICMP is back since 2e3bc05f, word for word. |
 | Three units of `fortran.Output` | As strict | All four files must again have 1,000 letters beside the thread, with no declaration. With a static runtime, which is a new case, three need only be named. |
 | Two cases of `streams.Standard` | **Weaker,** and accepted | Before 572eba8d, what went straight to `cout`'s buffer beside an idle or spinning thread had to come out unaided. Now it must if the program declares its flush, and otherwise a resumption must exit with 65 and name the output. The same has since become true of `ofstream` and three cases with a parked thread. No loss passes in silence, but less is saved, since [the old flush raced](bugs/flushes-beside-threads.md). |
-| `store_simulation`, in ten parts (3a854947) | As strict, but for time | By another model's reading, each case runs once, with the same seeds and label. The 1,200 s now apply to each part, so a slowdown shows later. Until the parts are measured, `.ci/run` runs them under ASan too. |
+| `store_simulation`, in ten parts (3a854947) | As strict, but for time | By another model's reading, each case runs once, with the same seeds and label. The 1,200 s now apply to each part, so a slowdown shows later. |
 
 ### A new test that accepts too much
 
