@@ -86,7 +86,7 @@ The first three were at 9837de8f. The 71 cases of kills, cuts and moves that cam
 | [Standard output that met a full disk was missing after a resumption](bugs/output-on-a-disk-that-was-full.md#the-standard-output), with status 0 | The job now says so, and ends with 65 |
 | [A local file kept the job on a host where it could not start](bugs/local-file-holds-a-broken-host.md) | Fixed |
 | [An atomic's error named a survivor that had just exited](bugs/transfer-names-a-survivor.md), in `puts-shmem-heap` at 07322388 | Open. The checker still objects to it. |
-| [A launcher with no addresses left aborted](bugs/launcher-out-of-addresses.md), in `memory-launcher` at fe6d1ab5 | Open. The job went on without it. |
+| [A launcher with no addresses left aborted](bugs/launcher-out-of-addresses.md), in `memory-launcher` at fe6d1ab5 | Fixed: it says why, and exits with 1. The job went on without it. |
 
 ## What went wrong with the check
 

@@ -51,7 +51,6 @@ These can hang or end a job, or cost time:
 - [Without restarts, a group that polled for a lost rank ran for ever](group-polls-for-ever.md)
 - [A survivor was killed with no error, or is not told the first cause](survivor-misses-the-cause.md)
 - [A transfer's error names a survivor that has just exited](transfer-names-a-survivor.md)
-- [A launcher with no addresses left aborts](launcher-out-of-addresses.md)
 - [On crowded cores, the answer takes over 3 s](crowded-cores.md)
 - [A short pause behind a link that has just filled costs a rank](pause-behind-a-link-that-has-just-filled.md)
 - [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)

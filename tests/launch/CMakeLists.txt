@@ -73,8 +73,9 @@ set_tests_properties(launch.Reordered PROPERTIES SKIP_RETURN_CODE 77)
 halyard_python_tests(launch unwatched_test.py StalledEventLog)
 set_tests_properties(launch.StalledEventLog PROPERTIES LABELS unsanitized) # a sanitizer's library must be loaded first
 
-halyard_python_tests(launch address_limit_test.py OwnAddressLimit)
-set_tests_properties(launch.OwnAddressLimit PROPERTIES LABELS unsanitized)
+add_library(launch_no_memory MODULE programs/no_memory.c)
+halyard_python_tests(launch address_limit_test.py OwnAddressLimit NoMemoryLeft)
+set_tests_properties(launch.OwnAddressLimit launch.NoMemoryLeft PROPERTIES LABELS unsanitized)
 
 halyard_python_tests(launch open_bugs_test.py Controls)
 halyard_known_bug(two_traps SHOWS "the wrapper's trap did not run"

@@ -1,6 +1,8 @@
 """A launcher that runs out of addresses says so."""
+import os
 import resource
 import subprocess
+import tempfile
 import unittest
 
 from harness import program
@@ -21,6 +23,25 @@ class OwnAddressLimit(unittest.TestCase):
 
     def test_when_unfinished_lines_fill_its_memory(self) -> None:
         self.assert_names_the_cure(1, "-n", "40", "--", "sh", "-c", "head -c 4M /dev/zero; sleep 100")
+
+
+class NoMemoryLeft(unittest.TestCase):
+    def assert_says_so(self, thread: str) -> None:
+        """The rank ends the launcher's memory, and then prints until the launcher is gone."""
+        with tempfile.TemporaryDirectory() as folder:
+            shortage = {"LD_PRELOAD": program("../lib/liblaunch_no_memory.so"), "NO_MEMORY_FILE": f"{folder}/none",
+                        "NO_MEMORY_THREAD": thread}
+            script = ': >"$NO_MEMORY_FILE"; while echo a line that is too long for a short string; do sleep 0.05; done'
+            job = subprocess.run([program("halyard"), "run", "-n", "1", "--", "sh", "-c", script], env=os.environ | shortage,
+                                 stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, timeout=100)
+        self.assertEqual(job.returncode, 1, job.stderr)
+        self.assertIn("halyard: out of memory", job.stderr)
+
+    def test_in_any_thread(self) -> None:
+        self.assert_says_so("")
+
+    def test_in_the_thread_that_writes_the_output(self) -> None:
+        self.assert_says_so("halyard-output")
 
 
 if __name__ == "__main__":

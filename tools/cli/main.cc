@@ -1,6 +1,9 @@
 #include <fmt/ranges.h>
 #include <sys/resource.h>
 
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
 #include <system_error>
 
 #include "base/text.h"
@@ -35,23 +38,44 @@ void read_integers_as_decimal(CLI::App& command) {
   for (CLI::App* each : command.get_subcommands(nullptr)) read_integers_as_decimal(*each);
 }
 
-// A thread that cannot start gives EAGAIN.
-std::string describe_failure(const std::exception& error) {
+// A thread that cannot start gives EAGAIN. Reporting a lack of memory takes none.
+void report_failure(const std::exception& error) {
   const auto* of_system = dynamic_cast<const std::system_error*>(&error);
   const bool lacks_thread = of_system && of_system->code() == std::errc::resource_unavailable_try_again;
-  if (!lacks_thread && !dynamic_cast<const std::bad_alloc*>(&error)) return error.what();
-  std::string text = lacks_thread ? fmt::format("out of memory or of threads ({})", error.what()) : "out of memory";
+  if (!lacks_thread && !dynamic_cast<const std::bad_alloc*>(&error))
+    return fmt::print(stderr, "halyard: {}\n", error.what());
+  fmt::memory_buffer text;
+  const fmt::appender end(text);
+  fmt::format_to(end, "halyard: out of memory");
+  if (lacks_thread) fmt::format_to(end, " or of threads ({})", error.what());
   if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
-    text += fmt::format("; this process may have {} KiB of addresses, so raise ulimit -v", limit.rlim_cur / 1024);
+    fmt::format_to(end, "; this process may have {} KiB of addresses, so raise ulimit -v", limit.rlim_cur / 1024);
   else if (lacks_thread)
-    text += "; raise ulimit -u, or the container's limit on processes";
-  return text;
+    fmt::format_to(end, "; raise ulimit -u, or the container's limit on processes");
+  text.push_back('\n');
+  std::fwrite(text.data(), 1, text.size(), stderr);
+}
+
+// Memory can also run out where `main` cannot catch that: in another thread, or in a destructor.
+void report_uncaught_lack_of_memory() {
+  static const std::terminate_handler usual = std::set_terminate([] {
+    try {
+      if (std::current_exception()) throw;
+    } catch (const std::bad_alloc& error) {
+      report_failure(error);
+      std::_Exit(1);
+    } catch (...) {
+      usual();
+    }
+    usual();
+  });
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
   constexpr int kUsageError = 2;
+  report_uncaught_lack_of_memory();
   int exit_status = 0;
   CLI::App app("Starts, measures and inspects Halyard jobs.", "halyard");
   app.set_version_flag("--version", "halyard " HALYARD_VERSION);
@@ -76,7 +100,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageError;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "halyard: {}\n", describe_failure(error));
+    report_failure(error);
     return 1;
   }
   return exit_status;
