@@ -57,3 +57,34 @@ So the shortcut is in, with 0.5 s of slack. The trial's limit is 4.2 s again, wh
 Eight hosts as namespaces on four cores, of which two lost their power together, stepped again after 3.4 s. That script gave 7.3 s before, and 3.3 s for one host. Fifty were only simulated.
 
 `spares.LostTogether` stops one host of seven, and two more 0.1 s later. It fails in 3 runs of 6 without the near verdicts, and passed 24 of 24 under load. Its first form stopped all three at once, which gave each a verdict even without them, and timed a restore, which waited 60 s for a checkpoint that the three had taken with them.
+
+## A verdict that is held is neither near nor told
+
+On real machines [fifty hosts still waited 1.5 s](last-run-at-size.md#faults). The cause is known, and is not fixed.
+
+A verdict takes its host out of the table of peers at once, in each process that makes or hears it. Near verdicts are read from that table. But the verdict is told to the launcher only when a majority has confirmed it.
+If another host's is confirmed first, the programs exit on that one, and those who could have confirmed the second are gone. Its observers tell of it as unconfirmed up to 0.3 s later, if at all, which the launcher does not count. Nor does it count any verdict after the closing.
+So no launcher has word of that host, and one such host costs the whole fallback. It is among the **first** to be lost. We had guessed that it was the last, beyond the 0.4 s.
+
+| The leader's record, in seconds from the first loss | | |
+|---|--:|---|
+| The closing | 2.24 | |
+| Eight entries | 2.35 to 2.44 | From `kRollCallAfterVerdict`: hosts that some rank had reported |
+| One more, and then the new placement | 2.75, 2.76 | After `kRollCall`: a host that none had |
+| The release | 6.82 | `desertion`, 3.5 s after the last survivor's old ranks had gone |
+
+Only the entries' times were recorded, so the last column is inferred, and the host is not known. The likeliest are 9, 388, 391 and 419, which stopped in the first 0.04 s.
+Of 396 survivors, 17 logged no verdict before the closing, and had their errors only after 2.5 s, as if a held verdict had blocked their events. Eleven of those observed these four hosts.
+
+**The record's simulator could not show it,** since its model reports every host that has been silent for long enough. No test calls the real `missed_hosts`.
+[A patch](trials/held-verdicts.patch) lets `membership_sim losses hosts=448 lost=50 exit=30 spread=150 seeds=8` count the hosts of which no launcher would have word. Its part in `src` lets an observer report its own held verdicts along with the near ones.
+
+| Seeds with such a host, of 8 | As released | With held verdicts reported |
+|---|--:|--:|
+| Fifty lost within 0.15 s | 1 | 0 |
+| Within 0.3 s | 4 | 0 |
+
+Those were nine hosts, all cut in the first 0.16 s. Each had its verdict in the views of 494 to 1,221 of the 1,592 surviving ranks, and not one rank had been told.
+
+**The patch stays out, since we could not prove that it shortens no lease.** A verdict is held because its observer may itself have been cut off, while the host came back. The patch would report just those, and the planner would wait 1 s for ranks that may need 3 s to notice a second cut.
+By reading, a near verdict from such an observer has the same weakness, and the patch would widen it. Neither has been seen, and no simulator could show it: one has the real detector, and the other the real planner. Joining them is the next step. Until then the wait costs only time.

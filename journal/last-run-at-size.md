@@ -58,7 +58,7 @@ A victim stopped all the job's processes for good. Seconds count from then until
 - **The 3 s for an error were missed twice in eight silent faults,** by three hosts in all. The 4.84 s was one host with 76% of its time stolen, and the next had its error at 2.7 s. After the fifty, one took 3.03 s, and one with 43% stolen 3.23.
   That is the known failure on starved cores. No healthy host was blamed, and nothing restarted without a fault.
 - **Fifty hosts still wait for a timer.** The checkpoint survived, every rank had joined after 3.9 s, against 3.0 to 4.5 after one host, and had its state by 5.4. But all then waited until 6.9 s for the former ranks to have gone, which took no time after one host.
-  That is 4.6 s after the closing, so we infer that [the verdicts that were about to come](hosts-lost-together.md) did not cover all fifty, and the planner fell back on its count from the survivors. On quicker machines more of that wait would show. We did not find which host was left out.
+  That is 4.6 s after the closing, so the planner fell back on its count from the survivors. The simulator shows how: [a host's verdict was still held](hosts-lost-together.md#a-verdict-that-is-held-is-neither-near-nor-told) when the programs exited. On quicker machines more of that wait would show.
 - **A restart is the slowest machine's rounds.** After the kill, 0.6 s went on new processes, 0.5 on `halyard_init`, 1.4 on the example's set-up, 0.9 on the restore and 0.6 on the first step. The last machine at most stages had lost half of its time.
   So neither [the four rounds that went](fewer-rounds.md) nor the quicker layout can be seen here.
 - **No slow host was moved,** though ten spares were free. By the table's sum, leaving out the worst ten would have gained 1%, and the worst fifty 13%.
@@ -182,7 +182,7 @@ Of the first 120 s, 89.1% was useful, and of all 141 s, 90.3%. That is lucky: bo
 | **The step: other tenants.** Every moment has a machine that is never idle, while the median one is idle for 70%. The library's own code is a sixth of the solver's busy time. | The critical path, and the profile. Strips of 4 KiB that nobody makes or codes gave only 46 steps a second. |
 | **Rounding:** it takes a tenth off a rank's processor time, and nothing off a stolen core. | 1.04 ± 0.42 of the exact rate |
 | **A restart:** each round waits twice for such a machine, and the example's set-up is its longest stage. | 1.1 to 2.0 s of set-up in the four marked restarts |
-| **Many hosts at once:** the wait for ranks that nobody has a verdict on. That is ours to fix. | 1.5 s, and more where restarts are quicker |
+| **Many hosts at once:** the wait for ranks whose verdict no launcher was told. That is ours to fix. | 1.5 s, and more where restarts are quicker |
 | **Useful time:** the standstill alone was 8%, and a save's cost sets the rest. | The table of faults |
 
 This round's changes to the data path have paid for sealing, and no more: a rank takes 0.95 to 0.98 of the processor time that 48d5a931 takes unsealed.
