@@ -37,6 +37,7 @@ Its rules have not met a network file system's clock.
 
 - **A save costs 0.14 s on 128 machines, and 0.9 s with 64 MiB on each rank.** [88% useful needs 0.08 s, and 80% with 64 MiB needs 0.4 s](save-at-size.md#what-stands-in-the-way).
 - [4,096 ranks have run on the released code](last-run-at-size.md), with the right final checksums, and that page says what stands in the way. Fifty lost hosts still wait 1.5 s for a timer, and two errors on starved machines took over 3 s. The machines were too crowded to show a gain in steps, saves or restarts.
+- **From reading only:** after several well-timed cuts, [a near verdict from an observer that is itself cut off](hosts-lost-together.md#a-verdict-that-is-held-is-neither-near-nor-told) might let new ranks start while old ones can still write to files. No simulator has both the real detector and the real planner.
 - [Large saves](large-saves.md#on-a-quiet-machine): a GiB is saved in 3.3 s, where the aim is 2. Saves to disks are not compressed, which would halve them.
 - [Rebuilding](waves.md) 1 GiB takes 2.1 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
 - The model of 10,000 hosts leaves out processor time and the table of endpoints.
