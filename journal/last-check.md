@@ -25,54 +25,55 @@ The faults are real signals, packets that a bridge drops, bits that a switch fli
 ## The latest run
 
 <!-- tally -->
-Commit 3a854947, SEED=79529: 119 cases in 7.2 minutes on 7 cores. Load average 17.
+Commit 16d7c374, SEED=81017: 119 cases in 3.0 minutes on 20 cores. Load average 22.
 
 | Promise | Checks | Violations |
 |---|--:|--:|
 | Answer: nobody healthy fails | 22 | 0 |
-| Answer: within 3 s | 340 | 0 |
+| Answer: within 3 s | 333 | 0 |
 | Apart | 20 | 0 |
-| Arrival, Fencing | 51,139 | 0 |
+| Arrival, Fencing | 49,968 | 0 |
 | Balance | 3 | 0 |
-| Calls: a sum | 42,742 | 0 |
+| Calls: a sum | 43,656 | 0 |
 | Deadlines | 18 | 0 |
-| Declared files | 174 | 0 |
+| Declared files | 172 | 0 |
 | Done once | 6 | 0 |
 | Drain | 97 | 0 |
 | Encryption | 3 | 0 |
-| Ending | 322 | 0 |
-| Exact: rounded strips | 20,370 | 0 |
-| Exchange, Exact | 418,968 | 0 |
-| Fence | 51,108 | 0 |
+| Ending | 322 | 1 |
+| Exact: rounded strips | 23,148 | 0 |
+| Exchange, Exact | 428,300 | 0 |
+| Fence | 49,938 | 0 |
 | Foreign files | 3 | 0 |
-| Once: a signal | 51,139 | 0 |
-| Once: an atomic or a lock | 61,304 | 0 |
-| One side | 4,234 | 0 |
-| Progress | 6,462 | 0 |
+| Once: a signal | 49,968 | 0 |
+| Once: an atomic or a lock | 59,929 | 0 |
+| One side | 4,425 | 0 |
+| Progress | 6,309 | 0 |
 | Recover | 166 | 0 |
 | Rehearsal | 6 | 0 |
-| Same result | 944 | 0 |
-| Same result: drawn programs' files | 165 | 0 |
-| Saved: the latest, for all | 830 | 0 |
-| Saved: the restored bits | 2,672 | 0 |
-| Scope | 51,074 | 0 |
-| Standard output | 5,057 | 0 |
-| Status | 139 | 0 |
+| Same result | 955 | 0 |
+| Same result: drawn programs' files | 204 | 0 |
+| Saved: the latest, for all | 850 | 0 |
+| Saved: the restored bits | 2,733 | 0 |
+| Scope | 49,901 | 0 |
+| Standard output | 5,021 | 0 |
+| Status | 138 | 0 |
 | Strangers | 2 | 0 |
 | The case ran to its end | 119 | 0 |
-| Told | 340 | 0 |
-| Told: the rank named | 340 | 1 |
+| Told | 333 | 0 |
+| Told: the rank named | 333 | 0 |
 | Tools | 25 | 0 |
 | Upgrade | 9 | 0 |
 
-- Faults: 928 flipped bit, 318 power off, 90 kill, 33 resize, 12 pause, 11 hang, 10 full disk, 9 cut, 9 drain, 7 memory limit, 6 cut pair, 2 damaged disk
+- Faults: 852 flipped bit, 327 power off, 91 kill, 38 resize, 12 pause, 11 hang, 11 drain, 10 full disk, 9 cut, 7 memory limit, 6 cut pair, 2 damaged disk
 - The slowest error came after 2.41 s.
 - Planted violations caught: 28 of 28
-- Cases with a violation: no_restarts-shmem-kill
+- Cases with a violation: memory-launcher
 
 <!-- end -->
 
-The two runs before, of the same cases at 07322388 and fe6d1ab5, had one violation each too. All are among the findings: this run's is the error that names a survivor.
+This run came after the last change to the code. In its one violation, a launcher whose limit had been lowered said that it was out of memory, and exited with 1, while the job went on and ended with 0.
+Three runs before, of the same cases, had one violation each too: that launcher's abort at fe6d1ab5, and the error that names a survivor at 07322388 and 3a854947.
 
 The violations are planted in the records of two cases, one at a time. None was planted in the library, but the checker did object to the bugs below.
 

@@ -112,3 +112,5 @@ Those figures are calculated. The short run is weaker where threads meet real fa
 
 At d476b2f0, `.ci/run --all` took 36 minutes on 28 cores. Of 2,930 tests, seven were skipped, and one failed: `store_simulation` met its limit of 1,200 s under ASan, with no case failed.
 The simulator had grown from 29 s to 156 s in the plain build, and its sanitized time had not been measured again, since the short run leaves it out. Its cases are now dealt among ten tests, with the same seeds.
+
+On a fresh clone of 95401d4a, `make demo` and `make test` passed. The tests took 11 minutes after their build, on 25 cores, so **the aim of five minutes on 32 is missed.** They reserve cores for real deadlines, and wait out real timeouts.
