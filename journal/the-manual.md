@@ -52,6 +52,9 @@ So `docs/` has about 27,000 words, and **the aim of 24,000 is missed** by that o
 The program for `halyard_file_open` and the one for a pair of functions were cut too, and then put back, since a recipe that the tests run is worth its 130 words.
 The changelog fell from 5,173 words to about 2,400. Its gains are ten lines, and of older versions only the upgrade steps remain.
 
+**The cut had weakened promises,** which only a comparison with the pages before it showed. The design's promises had lost clauses, as had those on memory and on a failed quiet. The limits had become conditions of every promise,
+and so **Status** read as held, though its known issues were not fixed. The words and that verdict are back. The other pages have had no such comparison.
+
 **What it costs.** No newcomer has tried the shorter manual.
 Its claims were compared with the headers and `--help`, and its programs run, but the rules were not each tried again.
 
