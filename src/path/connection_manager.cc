@@ -162,15 +162,23 @@ void ConnectionManager::listen(bool on) {
 void ConnectionManager::add(PendingConnection pending) {
   // Otherwise a read discards an out-of-band byte, with a descriptor that receive_only_bytes was not shown.
   if (!pending.tcp) set_option(pending.socket, SOL_SOCKET, SO_OOBINLINE, 1);
-  poller_.watch(pending.socket, pending.outgoing ? EPOLLOUT : EPOLLIN, *this);
-  outgoing_ += pending.outgoing;
-  due_ = std::min(due_, pending.due());
-  pending_.emplace(pending.socket.get(), std::move(pending));
+  const PendingConnection& added = pending_.emplace(pending.socket.get(), std::move(pending)).first->second;
+  outgoing_ += added.outgoing;
+  due_ = std::min(due_, added.due());
+  poller_.watch(added.socket, added.outgoing ? EPOLLOUT : EPOLLIN, *this);  // last, so that each event finds its entry
 }
 
+// An exception ends this process's part in the job, but not its polling. No step of a handshake may be taken twice.
 void ConnectionManager::advance(PendingConnections::iterator at) {
-  Outcome outcome = shake_hands(at->second);
-  if (outcome == Outcome::kDone) outcome = conclude(at->second);
+  Outcome outcome = Outcome::kPending;
+  try {
+    outcome = shake_hands(at->second);
+    if (outcome == Outcome::kDone) outcome = conclude(at->second);
+  } catch (...) {
+    poller_.forget(at->first);  // the client may have taken the socket, and closed it
+    end(at, Outcome::kDone);
+    throw;
+  }
   if (outcome != Outcome::kPending) end(at, outcome);
 }
 
@@ -238,7 +246,8 @@ ConnectionManager::Outcome ConnectionManager::take_heap(PendingConnection& pendi
 
 ConnectionManager::PendingConnections::iterator ConnectionManager::end(PendingConnections::iterator at,
                                                                        Outcome outcome) {
-  PendingConnection& pending = at->second;
+  const auto ended = pending_.extract(at++);  // first, since the client may throw
+  PendingConnection& pending = ended.mapped();
   if (pending.socket) {
     poller_.forget(pending.socket);
     shutdown(pending.socket.get(), SHUT_RDWR);  // a child that the program has forked may hold it open
@@ -248,7 +257,7 @@ ConnectionManager::PendingConnections::iterator ConnectionManager::end(PendingCo
   const bool refused = pending.handshake.state() == Handshake::State::kRefused;
   if (outcome == Outcome::kFailed)
     pending.outgoing ? client_.on_connect_failed(pending.handshake.hello(), refused) : counters_.rejected.add();
-  return pending_.erase(at);
+  return at;
 }
 
 }  // namespace halyard

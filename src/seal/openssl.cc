@@ -2,6 +2,8 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include <tuple>
+
 #include "base/error.h"
 #include "seal/cipher.h"
 
@@ -38,6 +40,7 @@ class OpenSslCipher final : public Cipher {
   }
 
   void set_key(const Key& key) override {
+    require(context_ != nullptr);
     require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, raw(key.data()), nullptr, -1));
   }
 
@@ -62,11 +65,16 @@ class OpenSslCipher final : public Cipher {
     return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes));
   }
   // A key has a small table, which grows with the longest message. Nothing else can make a right call fail.
-  static void require(bool succeeded) {
-    if (!succeeded) throw std::bad_alloc();
+  // OpenSSL notes the new size before it has the memory, and would then read and wipe past the table's end. So a
+  // context whose call has failed is neither used again nor freed.
+  void require(bool succeeded) {
+    if (succeeded) return;
+    std::ignore = context_.release();
+    throw std::bad_alloc();
   }
 
   void begin(const Iv& iv) {
+    require(context_ != nullptr);
     require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, raw(iv.data()), -1));
   }
 

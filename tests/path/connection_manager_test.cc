@@ -25,6 +25,7 @@ struct Exchange final : ConnectionManager::Client {
 
   void on_path(const Hello& hello, Fd& /*socket*/, bool /*tcp*/, std::optional<Seals> /*seals*/) override {
     paths.push_back(hello);
+    if (lacks_memory) throw std::bad_alloc();
   }
   std::optional<uint32_t> on_attach(Identity /*writer*/, pid_t /*pid*/) override { return ++attachments; }
   void on_mapping_handle(Identity /*writer*/, Fd /*handle*/) override { ++handles; }
@@ -44,6 +45,7 @@ struct Exchange final : ConnectionManager::Client {
   int handles = 0;
   int failures = 0;
   int shortages = 0;
+  bool lacks_memory = false;
 };
 
 class ConnectionManagers : public testing::Test {
@@ -91,6 +93,15 @@ TEST_F(ConnectionManagers, HangUpADroppedConnectionThoughAChildHoldsIt) {
   member.board.cancel_connects(kHost.rank);
   char byte = 0;
   EXPECT_EQ(recv(far.get(), &byte, 1, 0), 0);
+}
+
+TEST_F(ConnectionManagers, EndAHandshakeWhosePathFindsNoMemory) {
+  host.lacks_memory = true;
+  member.board.start_connect(connect(true), true, kHost, Purpose::kFrames, 0, Sealing::kEncrypted);
+  EXPECT_THROW(run_until([] { return false; }), std::bad_alloc);
+  EXPECT_FALSE(host.board.has_pending()) << "the socket's next event would conclude it again";
+  host.lacks_memory = false;
+  EXPECT_TRUE(call(member, true));
 }
 
 TEST_F(ConnectionManagers, ConnectMembersOverBothKindsOfSocket) {

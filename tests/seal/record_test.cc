@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
 #include <set>
 #include <thread>
@@ -205,6 +206,53 @@ TEST(OpenSslDeathTest, StillSealsAfterTheProgramHasCleanedItUp) {
     _exit(reading.take(sealed(sealer, content)) && reading.take(sealed(sealer, content)) ? 0 : 1);
   };
   EXPECT_EXIT(seal_after_cleaning_up(), testing::ExitedWithCode(0), "");
+}
+
+bool is_openssls_heap_full = false;
+
+// Gives OpenSSL a heap that ends the process if a block that is freed has been written to beyond its end.
+void give_openssl_a_checked_heap() {
+  constexpr size_t kMargin = 512;
+  static std::map<void*, size_t> sizes;
+  void* (*const allocate)(size_t, const char*, int) = [](size_t bytes, const char*, int) {
+    void* const block = std::memset(std::malloc(bytes + kMargin), 0x55, bytes + kMargin);
+    return sizes.insert_or_assign(block, bytes).first->first;
+  };
+  void* (*const grow)(void*, size_t, const char*, int) = [](void* block, size_t bytes, const char*, int) -> void* {
+    const size_t old_bytes = block ? sizes[block] : 0;
+    if (is_openssls_heap_full) return nullptr;
+    void* const larger = std::memset(std::malloc(bytes + kMargin), 0x55, bytes + kMargin);
+    if (block) std::memcpy(larger, block, std::min(bytes, old_bytes));
+    return sizes.insert_or_assign(larger, bytes).first->first;
+  };
+  void (*const check)(void*, const char*, int) = [](void* block, const char*, int) {
+    if (block && std::count(static_cast<char*>(block) + sizes[block],
+                            static_cast<char*>(block) + sizes[block] + kMargin, 0x55) != kMargin)
+      _exit(2);
+  };
+  using SetFunctions = int (*)(decltype(allocate), decltype(grow), decltype(check));
+  for (const char* file : {"libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1"})
+    if (void* const handle = dlopen(file, RTLD_NOW))
+      if (!reinterpret_cast<SetFunctions>(dlsym(handle, "CRYPTO_set_mem_functions"))(allocate, grow, check)) _exit(3);
+}
+
+TEST(OpenSslDeathTest, WritesPastNoBlockWhenItsTableCannotGrow) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // OpenSSL takes another heap only before its first allocation
+  const auto seal_with_no_memory = [] {
+    give_openssl_a_checked_heap();
+    int refusals = 0;
+    {
+      Sealer sealer({.secret = {}, .sealing = Sealing::kEncrypted, .cipher_library = CipherLibrary::openssl()});
+      is_openssls_heap_full = true;
+      for (int attempt = 0; attempt < 2; ++attempt) try {
+          sealed(sealer, Bytes(kMaxRecordContent));
+        } catch (const std::bad_alloc&) {
+          ++refusals;
+        }
+    }
+    _exit(refusals == 2 ? 0 : 1);
+  };
+  EXPECT_EXIT(seal_with_no_memory(), testing::ExitedWithCode(0), "");
 }
 
 std::pair<Seals, Seals> shake_hands(const Secret& secret, Sealing sealing) {
