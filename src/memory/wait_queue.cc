@@ -32,7 +32,10 @@ WaitQueue::Entry::~Entry() {
 
 std::optional<Duration> WaitQueue::Entry::sleep_limit(Duration waited) const {
   if (slot_ < 0) return thresholds::kSleepWithNoSlot;
-  if (!wait_queue_.distrusted_.load() && (is_librarys_ || !wait_queue_.exposed_.load())) return std::nullopt;
+  if (!wait_queue_.distrusted_.load()) {
+    if (is_librarys_) return std::nullopt;
+    if (!wait_queue_.exposed_.load()) return thresholds::kLongestTimedSleep;  // another thread may store to the word
+  }
   return std::clamp(waited / thresholds::kTimedSleepDivisor, thresholds::kShortestTimedSleep,
                     thresholds::kLongestTimedSleep);
 }

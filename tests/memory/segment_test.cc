@@ -140,7 +140,7 @@ TEST_F(SharedSegment, ShowsAWriterWhatASleeperWaitsForAndWakesItOnce) {
 
 TEST_F(SharedSegment, OnceExposedMakesTimedSleepsThatGrowWithTheWait) {
   const WaitQueue::Entry rest(own.wait_queue(), {}, SleepState::kOnFutex);
-  EXPECT_FALSE(rest.sleep_limit(0s));
+  EXPECT_EQ(rest.sleep_limit(0s), 50ms) << "another thread may store to the word";
   theirs.wait_queue().expose();
   EXPECT_EQ(rest.sleep_limit(10ms), 500us);
   EXPECT_EQ(rest.sleep_limit(320ms), 10ms);
@@ -162,9 +162,9 @@ TEST_F(SharedSegment, MakesTimedSleepsOnceARevokedWriterMayStillRun) {
   guard_table.admit({1, 0}, getpid());
   guard_table.admit({2, 0}, getpid());
   guard_table.revoke({1, 0}, true);
-  EXPECT_FALSE(rest.sleep_limit(0s));
+  EXPECT_EQ(rest.sleep_limit(0s), 50ms);
   guard_table.revoke({2, 0}, false);
-  EXPECT_TRUE(rest.sleep_limit(0s));
+  EXPECT_EQ(rest.sleep_limit(0s), 500us);
 }
 
 // No verdict would follow to wake a sleeper that it had marked, if it died before the system call.
