@@ -125,6 +125,62 @@ TEST(Holders, AdjacentHostsThatAreFewerThanAThirdMayBeLost) {
   }
 }
 
+// Racks and single hosts, which leave six at least.
+std::set<Token> random_leavers(std::mt19937& random, Token count) {
+  std::set<Token> leavers;
+  for (size_t losses = random() % 12 + 1; losses > 0; --losses) {
+    std::set<Token> more = run_of_hosts(random() % count, random() % 2 ? 1 : random() % (count / 3) + 1, count);
+    more.insert(leavers.begin(), leavers.end());
+    if (more.size() + 6 <= count) leavers = more;
+  }
+  return leavers;
+}
+
+// Of the hosts that are left. A part is lost only with its owner.
+size_t shortest_fatal_run(const Hosts& hosts, const std::set<Token>& leavers) {
+  const size_t left = hosts.record.hosts - leavers.size();
+  std::vector<size_t> position(hosts.record.hosts + 1);
+  for (Token host = 2; host < position.size(); ++host)
+    position[host] = position[host - 1] + !leavers.contains(host - 1);
+  size_t shortest = left;
+  for (const std::vector<Holder>& of_rank : hosts.holders) {
+    const auto ahead = [&](const Holder& from, const Holder& to) {
+      return (position[to.host] + left - position[from.host]) % left;
+    };
+    for (const Holder& first : of_rank) {
+      std::vector<size_t> distances;
+      for (const Holder& holder : of_rank) distances.push_back(ahead(first, holder));
+      std::ranges::sort(distances);
+      const size_t most_lost = of_rank.size() - 1 - of_rank.back().shard.data;  // of the shards
+      shortest = std::min(shortest, std::max(distances[most_lost + 1], ahead(first, of_rank[0])) + 1);
+    }
+  }
+  return shortest;
+}
+
+TEST(Holders, AfterAnyLossesAdjacentHostsThatAreFewerThanAThirdOfTheRestMayBeLost) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 600; ++trial) {
+    const Token count = 7 + random() % (trial % 30 == 0 ? 994 : trial % 3 == 0 ? 150 : 40);
+    const std::set<Token> leavers = random_leavers(random, count);
+    const Hosts hosts(std::vector<int>(count, count > 200 ? 1 : 3), {}, leavers, random_leavers(random, count));
+    for (const std::vector<Holder>& of_rank : hosts.holders) {
+      std::set<Token> seen = leavers;
+      for (const Holder& holder : of_rank) ASSERT_TRUE(seen.insert(holder.host).second) << "trial " << trial;
+    }
+    ASSERT_GT(shortest_fatal_run(hosts, leavers), (count - leavers.size() - 1) / 3)
+        << count << " hosts, without " << testing::PrintToString(leavers);
+  }
+}
+
+TEST(Holders, ShardsDoNotPileUpBehindALostRack) {
+  const Hosts hosts(std::vector<int>(1000, 1), {}, run_of_hosts(100, 50, 1000));
+  std::map<Token, size_t> held;
+  for (const auto& of_rank : hosts.holders)
+    for (const Holder& holder : of_rank) ++held[holder.host];
+  EXPECT_THAT(held, testing::Each(testing::Pair(testing::_, testing::Le(3 * hosts.holders[0].size()))));
+}
+
 TEST(Holders, AreAsManyAndAsFarApartAsPromisedWhicheverHostsAreRelieved) {
   std::mt19937 random(1);
   for (const Token count : {128, 131, 399, 400}) {

@@ -1,5 +1,6 @@
 #include "launcher/planner/member_plan.h"
 
+#include "launcher/planner/keeper_spread.h"
 #include "launcher/planner/layout.h"
 #include "launcher/planner/room.h"
 #include "launcher/record/input_holders.h"
@@ -106,21 +107,34 @@ std::string obstacle_to_hand_over(const Situation& situation) {
   return "";
 }
 
-// Newcomers are taken in the order of their tokens, which is random.
+bool may_vote(const Situation& situation, const Member& member) {
+  return (!member.silent || situation.record.has_tasks()) && !has_gone_after_finishing(situation, member.token());
+}
+
+std::vector<Token> keepers_with_an_index(const Situation& situation) {
+  std::vector<const Member*> hosts;
+  for (const auto& [host, member] : situation.record.members)
+    if (member.stays() && member.index != kNoHost && may_vote(situation, member)) hosts.push_back(&member);
+  std::ranges::stable_sort(hosts, {}, &Member::index);
+  std::vector<RingHost> ring;
+  ring.reserve(hosts.size());
+  for (const Member* host : hosts) ring.push_back({host->token(), situation.hears(host->token())});
+  return spread_keepers(ring, situation.record.keepers);
+}
+
+// Spares are taken in the order of their tokens, which is random.
 std::vector<Token> best_keepers(const Situation& situation) {
   const Record& record = situation.record;
-  std::vector<Token> keepers;
+  std::vector<Token> keepers = keepers_with_an_index(situation);
   const auto fill_up_to = [&](size_t count, const auto& suits) {
     const auto fits = [&](const Member* member) {
-      return keepers.size() < count && member && (!member->silent || record.has_tasks()) && suits(*member) &&
-             !has_gone_after_finishing(situation, member->token());
+      return keepers.size() < count && member && suits(*member) && may_vote(situation, *member);
     };
     for (const Token keeper : record.keepers)
       if (fits(record.member(keeper))) keepers.push_back(keeper);
     for (const auto& [host, member] : record.members)
       if (member.stays() && fits(&member) && !record.is_keeper(host) && situation.hears(host)) keepers.push_back(host);
   };
-  fill_up_to(kMostKeepers, [](const Member& each) { return each.stays() && each.index != kNoHost; });
   const size_t with_index = keepers.size();
   const size_t full = std::min(std::max<size_t>(with_index, record.hosts) | 1, kMostKeepers);
   fill_up_to(full, [](const Member& each) { return each.stays() && each.index == kNoHost; });

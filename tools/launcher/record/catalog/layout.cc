@@ -1,5 +1,6 @@
 #include "launcher/record/catalog/layout.h"
 
+#include <optional>
 #include <set>
 
 #include "launcher/record/record.h"
@@ -53,20 +54,89 @@ size_t owners_place(const Ring& ring, const StoreLayout& layout, Rank rank) {
   return place;
 }
 
-Token stand_in(const Ring& ring, const StoreLayout& layout, const std::vector<Holder>& holders, size_t place,
-               size_t turn) {
+// The places in the ring of a part's holders, the owner's first.
+using Places = std::vector<size_t>;
+
+Places spaced_evenly(size_t holders, size_t first, size_t places) {
+  Places spaced(holders);
+  for (size_t holder = 0; holder < holders; ++holder) spaced[holder] = (first + holder * places / holders) % places;
+  return spaced;
+}
+
+bool is_relieved(const StoreLayout& layout, Token host) { return std::ranges::binary_search(layout.relieved, host); }
+
+// Holders begin with different ones of the hosts that follow, so that those share the load.
+std::optional<size_t> stand_in(const Ring& ring, const StoreLayout& layout, const Places& places, size_t holder) {
   for (size_t tries = 0; tries < kFarthestStandIn; ++tries) {
-    const Token host = ring[(place + 1 + (turn + tries) % kFarthestStandIn) % ring.size()];
-    if (host != kNoToken && !std::ranges::binary_search(layout.relieved, host) &&
-        std::ranges::count(holders, host, &Holder::host) == 0)
-      return host;
+    const size_t place = (places[holder] + 1 + (holder + tries) % kFarthestStandIn) % ring.size();
+    if (ring[place] != kNoToken && !is_relieved(layout, ring[place]) && std::ranges::count(places, place) == 0)
+      return place;
   }
-  return ring[place];
+  return std::nullopt;
 }
 
 bool has_relief(const Ring& ring, const StoreLayout& layout, Redundancy wanted) {
   return !layout.relieved.empty() && ring.size() >= kLeastRingForRelief && wanted.hosts_lost == 0 &&
          code_for(ring, wanted).data == kMostDataShards;
+}
+
+// As in a full ring, but for stand-ins. Nothing if a vacant place has none.
+std::optional<Places> usual_places(const Ring& ring, const StoreLayout& layout, Redundancy wanted, Rank rank) {
+  const Places even = spaced_evenly(code_for(ring, wanted).shards() + 1, seat_of(layout, rank).place, ring.size());
+  const bool relieves = has_relief(ring, layout, wanted);
+  Places places = even;
+  places[0] = owners_place(ring, layout, rank);
+  for (size_t holder = 1; holder < places.size(); ++holder) {
+    const Token host = ring[even[holder]];
+    const bool is_vacant = host == kNoToken || even[holder] == places[0];
+    if (!is_vacant && !(relieves && is_relieved(layout, host))) continue;
+    const std::optional<size_t> other = stand_in(ring, layout, places, holder);
+    if (!other && is_vacant) return std::nullopt;
+    places[holder] = other.value_or(even[holder]);
+  }
+  return places;
+}
+
+// The ring without its vacancies, as a new job on those hosts would have it.
+class ClosedRing {
+ public:
+  explicit ClosedRing(const Ring& ring) {
+    for (size_t place = 0; place < ring.size(); ++place)
+      if (ring[place] != kNoToken) taken_.push_back(place);
+  }
+
+  Places spread(size_t holders, size_t owners_place) const {
+    Places places = spaced_evenly(holders, position_of(owners_place), taken_.size());
+    for (size_t& place : places) place = taken_[place];
+    return places;
+  }
+
+  // Whether no run of adjacent hosts has more of them than `losses`, of the runs that are under a third of the hosts
+  // and that `spread` survives.
+  bool keeps_apart(Places places, size_t losses) const {
+    const size_t hosts = taken_.size();
+    const size_t run = std::min((hosts - 1) / 3, losses * hosts / places.size());
+    for (size_t& place : places) place = position_of(place);
+    std::ranges::sort(places);
+    for (size_t first = 0; first < places.size(); ++first)
+      if ((places[(first + losses) % places.size()] + hosts - places[first]) % hosts < run) return false;
+    return true;
+  }
+
+ private:
+  size_t position_of(size_t place) const { return std::ranges::lower_bound(taken_, place) - taken_.begin(); }
+
+  Places taken_;
+};
+
+// A vacancy moves only its own shards, unless that would bring the part's holders too near each other.
+Places places_of(const Ring& ring, const StoreLayout& layout, Redundancy wanted, Rank rank) {
+  const std::optional<Places> usual = usual_places(ring, layout, wanted, rank);
+  if (std::ranges::count(ring, kNoToken) == 0) return usual.value();
+  const Code code = code_for(ring, wanted);
+  const ClosedRing closed(ring);
+  if (usual && closed.keeps_apart(*usual, code.losses)) return *usual;
+  return closed.spread(code.shards() + 1, owners_place(ring, layout, rank));
 }
 
 }  // namespace
@@ -145,22 +215,11 @@ Token owner_of(const Ring& ring, const StoreLayout& layout, Rank rank) {
 
 std::vector<Holder> holders_of(const Ring& ring, const StoreLayout& layout, Redundancy wanted, Rank rank) {
   const Code code = code_for(ring, wanted);
-  const size_t own = seat_of(layout, rank).place;
-  std::vector<Holder> holders(code.shards() + 1);
-  const auto place_of = [&](size_t holder) { return (own + holder * ring.size() / holders.size()) % ring.size(); };
-  holders[0].host = owner_of(ring, layout, rank);
-  for (size_t holder = 1; holder < holders.size(); ++holder) {
-    if (const Token host = ring[place_of(holder)]; host != holders[0].host) holders[holder].host = host;
-    if (code.data > 1) holders[holder].shard = {static_cast<uint8_t>(code.data), static_cast<uint8_t>(holder - 1)};
-  }
-  // Vacancies are filled last, so that they displace no other shard.
-  for (size_t holder = 0; holder < holders.size(); ++holder)
-    for (size_t place = place_of(holder); holders[holder].host == kNoToken; place = (place + 1) % ring.size())
-      if (std::ranges::count(holders, ring[place], &Holder::host) == 0) holders[holder].host = ring[place];
-  for (size_t holder = 1; holder < holders.size() && has_relief(ring, layout, wanted); ++holder) {
-    Token& host = holders[holder].host;
-    if (host == ring[place_of(holder)] && std::ranges::binary_search(layout.relieved, host))
-      host = stand_in(ring, layout, holders, place_of(holder), holder);
+  std::vector<Holder> holders;
+  for (const size_t place : places_of(ring, layout, wanted, rank)) {
+    const bool is_whole = holders.empty() || code.data == 1;
+    const Shard shard{static_cast<uint8_t>(code.data), static_cast<uint8_t>(holders.size() - 1)};
+    holders.push_back({ring[place], is_whole ? kWhole : shard});
   }
   if (const std::vector<Token>& heirs = layout.heirs.hosts; layout.heirs.are_needed(ring, wanted))
     if (const Holder heir{heirs[rank % heirs.size()], kWhole}; std::ranges::count(holders, heir) == 0)

@@ -18,7 +18,8 @@ using Serial = uint64_t;
 constexpr Serial kNoSerial = 0;
 
 // The hosts that hold checkpoints: first one for each host index, then any spares that a very small job needs. A place
-// may be vacant. If the ring closed up instead, nearly every shard of a large job would move.
+// may be vacant. If the ring closed up instead, nearly every shard of a large job would move. So it closes up only for
+// a part whose holders would otherwise be less safe than in a new job on the hosts that are left.
 using Ring = std::vector<Token>;
 
 // Where in the ring some ranks belong.
