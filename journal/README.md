@@ -23,6 +23,7 @@ describe the old one, which commit d20d084 has.
 | [pages-that-disagreed](pages-that-disagreed.md) | Where two pages contradicted each other, which was right? |
 | [the-manual](the-manual.md) | How is the manual arranged, and what made it shorter? |
 | [mesh](mesh.md) | Why do launchers talk to each other directly? |
+| [spreading-after-losses](spreading-after-losses.md) | Where do shards and votes go once hosts have been lost or added? |
 | [slow-is-not-lost](slow-is-not-lost.md) | How does a store tell a slow link or disk from a lost one? |
 | [the-store](the-store.md) | How do the hosts keep, repair and find the checkpoints? |
 | [who-owns-a-file](who-owns-a-file.md) | Which files on a local disk may a job move or remove? |

@@ -112,6 +112,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A second small rack lost the checkpoint](second-small-rack.md)
+- [A job that had grown died with its first rack](grown-job-and-its-first-rack.md)
 - [A shot's loop took another's checkpoint](loops-of-a-shot.md)
 - [Heavy damage to the launchers' packets stalled a save, and cost a healthy host its ranks](flips-stall-a-save.md)
 - [A flipped bit gave a wrong result, and anyone on the path could read and write a rank's memory](traffic-can-be-changed.md)
