@@ -38,22 +38,20 @@ class Test(unittest.TestCase):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
-    def job(self, hosts: int, *options: object, mib: int = STATE_MIB, saves: int = 4, slots: int = 1) -> Job:
+    def job(self, hosts: int, *options: object, mib: int = STATE_MIB, saves: int = 4, slots: int = 1, fatal: int = 0) -> Job:
         job = self.enterContext(Job(hosts, hosts))
-        return job.launch_all("run", *options, program=[test_program("store_large_state"), mib, saves, slots])
+        return job.launch_all("run", *options, program=[test_program("store_large_state"), mib, saves, slots, fatal])
 
 
 class Peak(Test):
     def assert_peak(self, job: Job, times_the_state: float) -> None:
         """A rank is killed on the way, since the store then has a file of an earlier incarnation too."""
-        peak, killed = 0, False
+        peak = 0
         while not all(launcher.exited for launcher in job.launchers.values()):
             pids = [pid for launcher in job.launchers.values() for pid in [launcher.process.pid, *launcher.descendants()]]
             for _ in range(10):
                 peak = max(peak, memory_of(pids) / job.hosts / 2**20)
                 time.sleep(0.005)
-            if not killed and "saved 2" in job.output():
-                killed = job.kill(1)
         job.await_exit(0)
         print(f"{job.output()}peak: {peak:.0f} MiB a host, {peak / STATE_MIB:.3f} times the state")
         self.assertRegex(job.output(), "restored [1-9]")
@@ -63,15 +61,15 @@ class Peak(Test):
 
 class Memory(Peak):
     def test_six_hosts_take_five_and_a_half_times_the_state(self) -> None:
-        self.assert_peak(self.job(6, "--restarts", 1, saves=10), 5.5)
+        self.assert_peak(self.job(6, "--restarts", 1, saves=10, fatal=4), 5.5)
 
     def test_with_a_directory_they_take_twice_the_state(self) -> None:
-        self.assert_peak(self.job(6, "--restarts", 1, "--checkpoint-dir", self.folder, saves=10), 2)
+        self.assert_peak(self.job(6, "--restarts", 1, "--checkpoint-dir", self.folder, saves=10, fatal=4), 2)
 
 
 class UnchangedState(Peak):
     def test_holders_keep_unchanged_state_only_once(self) -> None:
-        self.assert_peak(self.job(6, "--restarts", 1, saves=10, slots=64), 4.25)
+        self.assert_peak(self.job(6, "--restarts", 1, saves=10, slots=64, fatal=4), 4.25)
 
     def test_shards_that_share_unchanged_state_give_the_parts_of_lost_hosts_back(self) -> None:
         job = self.job(6, "--restarts", 2, mib=19, saves=10**6, slots=7)

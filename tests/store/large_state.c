@@ -1,6 +1,8 @@
-/* large_state MIB SAVES [SLOTS]: saves a state that changes all over, or that is tracked and changes in one of its
- * SLOTS at each step. Rank 0 prints how long each save and restore took, and how long one copy of the state takes. */
+/* large_state MIB SAVES [SLOTS [FATAL]]: saves a state that changes all over, or that is tracked and changes in one of
+ * its SLOTS at each step. Rank 0 prints how long each save and restore took, and how long one copy of the state takes.
+ * Unless it has been restored, rank 1 is killed during save number FATAL. */
 #include <halyard.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -38,6 +40,7 @@ int main(int count, char** arguments) {
   const size_t words = strtoull(arguments[1], NULL, 10) * (1 << 17) + 1;
   const uint64_t saves = strtoull(arguments[2], NULL, 10);
   const uint64_t slots = count > 3 ? strtoull(arguments[3], NULL, 10) : 1;
+  const uint64_t fatal = count > 4 ? strtoull(arguments[4], NULL, 10) : 0;
   const size_t slot_words = (words + slots - 1) / slots;
   int rank;
   halyard_checkpoint checkpoint;
@@ -69,6 +72,7 @@ int main(int count, char** arguments) {
     began = seconds();
     must(halyard_checkpoint_save(checkpoint, step));
     const double pause = seconds() - began;
+    if (step == fatal && rank == 1 && restored != HALYARD_OK) raise(SIGKILL);
     const halyard_status saved = halyard_checkpoint_wait(checkpoint);
     if (saved == HALYARD_NO_RESOURCES) {
       printf("not saved: %s\n", halyard_last_error()->message);
