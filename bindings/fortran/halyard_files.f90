@@ -46,9 +46,9 @@ module halyard_files
       integer(c_int), value :: unit
     end function
 
-    integer(c_int) function c_file_release(descriptor) bind(c, name='halyard_private_file_release')
+    integer(c_int) function c_file_release(descriptor, error) bind(c, name='halyard_private_file_release')
       import
-      integer(c_int), value :: descriptor
+      integer(c_int), value :: descriptor, error
     end function
 
     integer(c_int) function c_add_named_unit(path, name) bind(c, name='halyard_fortran_add_named_unit')
@@ -135,11 +135,7 @@ contains
     descriptor = descriptor_of(unit)
     status = c_flush_unit(unit)
     close (unit)  ! which may end a line
-    if (status /= 0) then
-      call refuse(HALYARD_NO_RESOURCES, 'cannot write a file that is being closed', stat)
-    else
-      call report(c_file_release(descriptor), stat)
-    end if
+    call report(c_file_release(descriptor, status), stat)
   end subroutine
 
   ! Each save calls `flush`. With none, it flushes the unit that has the file open, if there is one.

@@ -9,6 +9,14 @@ module halyard_units
     character(:), allocatable :: text
   end type
 
+  interface
+    logical(c_bool) function c_is_line_open(descriptor, length) bind(c, name='halyard_fortran_is_line_open')
+      import
+      integer(c_int), value :: descriptor
+      integer(c_int64_t), value :: length
+    end function
+  end interface
+
 contains
 
   ! Fortran has no list of its units, and those from NEWUNIT have any number, so each is found by its file.
@@ -66,15 +74,33 @@ contains
     if (unit /= -1) flush (unit, iostat=status)
   end subroutine
 
-  ! A stream counts its position apart from its offset. A text's is set by a read, since a write would begin a line.
+  ! The file has gone back to `offset` bytes. The runtime remembers its position, its length, and whether a line is open.
   subroutine seek_unit(unit, offset) bind(c, name='halyard_fortran_seek_unit')
     integer(c_int), value :: unit
     integer(c_int64_t), value :: offset
     character(3) :: access, form
     integer :: status
     inquire (unit, access=access, form=form)
-    if (access//form == 'STRFOR') read (unit, '()', advance='no', pos=offset + 1, iostat=status)
-    if (access//form == 'STRUNF') write (unit, pos=offset + 1, iostat=status)
+    if (form == 'FOR') then  ! ends any open line, beyond the noted bytes
+      call move_unit(unit, offset, access//form)
+      write (unit, '()', iostat=status)
+      flush (unit, iostat=status)
+    end if
+    call move_unit(unit, offset, access//form)
+    endfile (unit, iostat=status)
+    if (access == 'SEQ') backspace (unit, iostat=status)
+    if (form /= 'FOR') return
+    if (c_is_line_open(descriptor_of(unit), offset)) write (unit, '(a)', advance='no', iostat=status) ''
+  end subroutine
+
+  ! A stream counts its position apart from its offset. A text's is set by a read, since a write would begin a line.
+  subroutine move_unit(unit, offset, kind)
+    integer(c_int), intent(in) :: unit
+    integer(c_int64_t), intent(in) :: offset
+    character(*), intent(in) :: kind
+    integer :: status
+    if (kind == 'STRFOR') read (unit, '()', advance='no', pos=offset + 1, iostat=status)
+    if (kind == 'STRUNF') write (unit, pos=offset + 1, iostat=status)
     call seek_descriptor(unit, offset)
   end subroutine
 end module

@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "api/binding_calls.h"
 
@@ -50,7 +51,12 @@ bool halyard_fortran_is_same_file(const char* one, const char* other) {
          first.st_ino == second.st_ino;
 }
 
-int halyard_fortran_empty_file(void) { return memfd_create("halyard-stage", MFD_CLOEXEC); }
+bool halyard_fortran_is_line_open(int descriptor, int64_t length) {
+  char last = '\n';
+  return length > 0 && pread(descriptor, &last, 1, length - 1) == 1 && last != '\n';
+}
+
+int halyard_fortran_empty_file(void) { return memfd_create("halyard-file", MFD_CLOEXEC); }
 
 int halyard_fortran_adopt_unit(const char* path, int descriptor, int unit) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr)

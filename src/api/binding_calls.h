@@ -50,10 +50,13 @@ HALYARD_API void halyard_private_set_unit_flusher(int (*flusher)(int descriptor,
 /* See checkpoint/files/open_watch.h. */
 HALYARD_API void halyard_private_set_free_watcher(void (*watcher)(void* block));
 /* As halyard_file_open_descriptor, for a runtime that has the `descriptor` already, of an empty file with no name, and
- * keeps its own idea of the offset. The second is as halyard_file_close_descriptor, but leaves the closing to it. */
+ * keeps its own idea of the offset. The second is as halyard_file_close_descriptor, but leaves the closing to it.
+ * `error` is the errno of a write whose bytes the runtime has dropped, or 0. */
 HALYARD_API halyard_status halyard_private_file_adopt(const char* path, int descriptor, halyard_flush_function flush,
                                                       void (*seek)(void* argument, uint64_t offset), void* argument);
-HALYARD_API halyard_status halyard_private_file_release(int descriptor);
+HALYARD_API halyard_status halyard_private_file_release(int descriptor, int error);
+/* For a flusher, which has found that a compressor holds some of a declared file's bytes. */
+HALYARD_API void halyard_private_file_note_buffer(int descriptor);
 /* As halyard_checkpoint_add_pointer, where `measure` gives the bytes that lie side by side in the present array. */
 HALYARD_API halyard_status halyard_private_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                                   const void* pointer, size_t bytes,

@@ -32,23 +32,26 @@ std::function<int()> bound_flush(halyard_flush_function flush, void* argument) {
 }
 
 // An empty regular file, which only keeps the number until that leads to the real one.
-Fd new_descriptor() { return Fd::checked(memfd_create("halyard-stage", MFD_CLOEXEC), "open a file"); }
+Fd new_descriptor() { return Fd::checked(memfd_create("halyard-file", MFD_CLOEXEC), "open a file"); }
 
 // A program may close its files after halyard_finalize.
-void release_descriptor(int descriptor) {
+void release_descriptor(int descriptor, int error) {
   Process* const running = running_process.load();
+  if (error != 0) OutputFiles::of_process().declared().note_failed_write(descriptor, error);
   OutputFiles::of_process().close(running ? &running->agent() : nullptr, descriptor);
 }
 
 // Only a stream with functions of its own tells when it is closed.
 struct StreamCookie {
   Fd descriptor = new_descriptor();
+  int error = 0;  // of a write, whose bytes C has dropped
 
   static int number(void* cookie) { return static_cast<StreamCookie*>(cookie)->descriptor.get(); }
   static ssize_t write_all(void* cookie, const char* bytes, size_t count) {
     size_t done = 0;
     for (ssize_t each = 0; done < count; done += each)
       if ((each = TEMP_FAILURE_RETRY(write(number(cookie), bytes + done, count - done))) <= 0) break;
+    if (done < count) static_cast<StreamCookie*>(cookie)->error = errno;
     return static_cast<ssize_t>(done);
   }
   static int tell(void* cookie, off64_t* offset, int from) {
@@ -57,12 +60,18 @@ struct StreamCookie {
   }
   static int close(void* cookie) {
     const std::unique_ptr<StreamCookie> owned(static_cast<StreamCookie*>(cookie));
-    return guarded([&] { release_descriptor(number(cookie)); }) == HALYARD_OK ? 0 : (errno = EIO, EOF);
+    return guarded([&] { release_descriptor(number(cookie), owned->error); }) == HALYARD_OK ? 0 : (errno = EIO, EOF);
   }
 };
 
-// C drops what it could not write, so an earlier failure counts too.
-int flush_stream(FILE* stream) { return std::fflush(stream) != 0 ? errno : std::ferror(stream) ? EIO : 0; }
+// The library remembers the error, until the file has gone back.
+int flush_stream(FILE* stream, StreamCookie* cookie) {
+  flockfile(stream);
+  std::fflush(stream);
+  const int error = std::exchange(cookie->error, 0);
+  funlockfile(stream);
+  return error;
+}
 
 }  // namespace
 
@@ -75,9 +84,9 @@ halyard_status halyard_file_open(const char* path, FILE** stream) {
         fopencookie(cookie.get(), "w", {nullptr, StreamCookie::write_all, StreamCookie::tell, StreamCookie::close}),
         std::fclose);
     if (!opened) fail_errno("open a stream");
-    const int descriptor = cookie.release()->descriptor.get();
-    OutputFiles::of_process().open(agent, checked_path(path), descriptor,
-                                   {std::bind_front(flush_stream, opened.get())});
+    StreamCookie* const owned = cookie.release();
+    OutputFiles::of_process().open(agent, checked_path(path), owned->descriptor.get(),
+                                   {std::bind_front(flush_stream, opened.get(), owned)});
     result = opened.release();
   });
 }
@@ -102,13 +111,15 @@ halyard_status halyard_private_file_adopt(const char* path, int descriptor, haly
   });
 }
 
-halyard_status halyard_private_file_release(int descriptor) {
-  return guarded([&] { release_descriptor(descriptor); });
+halyard_status halyard_private_file_release(int descriptor, int error) {
+  return guarded([&] { release_descriptor(descriptor, error); });
 }
+
+void halyard_private_file_note_buffer(int descriptor) { OutputFiles::of_process().declared().note_buffer(descriptor); }
 
 halyard_status halyard_file_close_descriptor(int descriptor) {
   const Fd closed(descriptor);
-  return halyard_private_file_release(descriptor);
+  return halyard_private_file_release(descriptor, 0);
 }
 
 halyard_status halyard_file_add(const char* path, halyard_flush_function flush, void* argument) {

@@ -85,6 +85,7 @@ uint64_t Checkpoint::restore(Use use) try {
 } catch (const Error& error) {
   if (error.status() == HALYARD_MISMATCH)
     session_.agent().bootstrap().report({.kind = Report::Kind::kRestoreRefused}, {});
+  if (error.status() != HALYARD_NO_CHECKPOINT && error.status() != HALYARD_PEER_FAILED) files_.put_back();
   throw;
 }
 
@@ -92,7 +93,7 @@ uint64_t Checkpoint::restore(Use use) try {
 // state too, unless a loop around this one takes it back.
 bool Checkpoint::is_start_made_again() const {
   if (session_.agent().settings().will_rejoin || options_.interval_steps != 0) return false;
-  return memory_.has_repeatable_start() && (options_.place.names != 0 || !OutputFiles::of_process().is_any_open());
+  return memory_.has_repeatable_start() && (options_.place.names != 0 || !OutputFiles::of_process().declared().is_any_open());
 }
 
 // Collective.
@@ -296,7 +297,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
          static_cast<uint64_t>(files.error),
          warner,
          !outcome_.is_periodic,
-         recut_vote_.cast(storage_->layout(), files.notes)};
+         recut_vote_.cast(storage_->layout(), files.notes, files.declared.notes)};
   messenger_.maximum(vote);
   const OwnWork work(session_);
   if (!vote.position.holds())
@@ -318,7 +319,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   if (outcome_.flush_error != 0)
     outcome_.saved.error = error_of_flush(outcome_.step, outcome_.flush_error);
   else if (!outcome_.has_missed_barrier || !is_symmetric_)
-    storage_->set_notes(files.notes.encode()), outcome_.saved = storage_->save(outcome_.step, vote.distance, occasion);
+    storage_->set_notes(files.encode_notes()), outcome_.saved = storage_->save(outcome_.step, vote.distance, occasion);
   else if (vote.barrier.wasted != 0 && vote.barrier.is_hopeless != 0 && outcome_.reason == Reason::kUsual &&
            vote.barrier.earlier_misses + 1 >= kMostMissedBarriers)
     outcome_.saved.error =

@@ -8,7 +8,7 @@
 namespace halyard::checkpoint {
 
 // A file that only the first member writes is the job's own, such as a report, and stays with that member.
-RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes& notes) {
+RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes& notes, const DeclaredNotes& declared) {
   if (!session_.launch().restarts || has_told_of_obstacle_) return {};
   const Members& members = session_.group().members();
   if (!session_.is_whole_job()) obstacle_ = "a group that is not the whole job keeps a checkpoint";
@@ -16,11 +16,13 @@ RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes&
   if (obstacle_.empty() && !has_told_of_save_) obstacle_ = archive::obstacle_in(layout).value_or("");
   uint64_t names = 0;
   bool has_opened = false;
-  for (const auto& [name, note] : notes.files) {
-    if (note.is_of_steps()) continue;
-    if (!note.has_digest())
-      names = mix(names, digest(std::as_bytes(std::span(name))));
-    else if (members.self() != 0 && !std::exchange(has_opened, true) && obstacle_.empty())
+  const auto count = [&](const std::string& name) { names += digest(std::as_bytes(std::span(name))); };
+  for (const auto& [name, note] : notes.files)
+    if (!note.is_of_steps()) count(name);
+  for (const auto& [name, note] : declared.files) {
+    if (note.state == DeclaredNote::State::kAdded) count(name);
+    if (!note.has_digest() || note.owner != DeclaredNote::Owner::kThisRank) continue;
+    if (members.self() != 0 && !std::exchange(has_opened, true) && obstacle_.empty())
       obstacle_ = fmt::format("the file '{}' belongs to rank {} alone", name, members.self());
   }
   return {obstacle_.empty() ? 0 : ~static_cast<uint64_t>(members.self()), names != 0 && members.self() != 0, has_opened,
@@ -29,7 +31,7 @@ RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes&
 
 void RecutVote::note_growth_from_one(const archive::NotesOfParts& notes) {
   for (const auto& [member, bytes] : notes)
-    follows_lone_writer_ |= !FileNotes::decode(bytes).value_or(FileNotes()).files.empty();
+    follows_lone_writer_ |= !FileNotes::decode(bytes).value_or(FileNotes()).files.empty() || !DeclaredNotes::decode(bytes).is_empty();
 }
 
 void RecutVote::judge_growth(const Words& all, bool is_new_work) {

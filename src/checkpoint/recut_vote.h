@@ -3,6 +3,7 @@
 #pragma once
 
 #include "archive/part.h"
+#include "checkpoint/files/declared/notes.h"
 #include "checkpoint/files/file_notes.h"
 #include "checkpoint/session/session.h"
 
@@ -23,7 +24,7 @@ class RecutVote {
 
   explicit RecutVote(const Session& session) : session_(session) {}
 
-  Words cast(const archive::Layout& layout, const FileNotes& notes);
+  Words cast(const archive::Layout& layout, const FileNotes& notes, const DeclaredNotes& declared);
   // One rank cannot show whether its files are the job's or its own. So its job may grow, and the members then find
   // out. Only the one that has read that rank's part has its notes.
   void note_growth_from_one(const archive::NotesOfParts& notes);

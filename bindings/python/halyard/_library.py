@@ -31,7 +31,9 @@ ffi.cdef("halyard_status halyard_private_checkpoint_create(halyard_group, void*,
 ffi.cdef("halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint, const char*, halyard_grid, int);")
 ffi.cdef("halyard_status halyard_private_checkpoint_step_and_save(halyard_checkpoint, uint64_t);")
 ffi.cdef("halyard_status halyard_private_time_step(int64_t);")
-ffi.cdef("halyard_status halyard_private_file_release(int);")
+ffi.cdef("halyard_status halyard_private_file_release(int, int);")
+ffi.cdef("halyard_status halyard_private_file_adopt(const char*, int, halyard_flush_function, void (*)(void*, uint64_t), void*);")
+ffi.cdef("void halyard_private_file_note_buffer(int);")
 private: Any = _opened
 lib.halyard_checkpoint_create_for = private.halyard_private_checkpoint_create
 lib.halyard_checkpoint_leave_body = private.halyard_private_checkpoint_leave_body

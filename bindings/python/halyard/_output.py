@@ -85,6 +85,7 @@ def _flush(descriptors: Any, flushed: Any, count: int) -> int:
     places = {descriptor: place for place, descriptor in enumerate(descriptors[0:count] if count else [])}
     is_alone = sum(each.name != "halyard-interrupt" for each in threading.enumerate()) == 1
     outcomes = bytearray(count)
+    _files.wrappers.clear()
     for stream in _buffered_streams():
         try:  # a context manager would double the time that thousands of files take
             is_log = isinstance(stream, logging.StreamHandler)
@@ -103,6 +104,10 @@ def _flush(descriptors: Any, flushed: Any, count: int) -> int:
             if descriptor != 1 or stat.S_ISREG(os.fstat(1).st_mode):
                 return error.errno or errno.EIO
             continue
+        if place is None:
+            _files.wrappers.setdefault(descriptor, []).append(weakref.ref(stream))
+            if outcome == _NOT_FLUSHED:
+                private.halyard_private_file_note_buffer(descriptor)
         if place is not None and descriptor > 2 and outcome > outcomes[place]:
             outcomes[place] = outcome
     if count:

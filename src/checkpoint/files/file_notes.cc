@@ -9,6 +9,7 @@
 #include "archive/sharing.h"
 #include "base/digest.h"
 #include "base/proc.h"
+#include "checkpoint/files/declared/notes.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -68,6 +69,22 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "may count the repeated steps twice, since one has read it and written larger numbers back; keep the "
              "total "
              "in the checkpoint, and only write it to the file";
+    case kOpenedLate:
+      return "is opened in the middle of the work that writes it, so a restart cannot tell which of its lines are there "
+             "already; open it before the loop's first step call, or before the restore if there are no step calls";
+    case kBehindBuffer:
+      return "is written through a compressor, which cannot go back to a checkpoint; compress it once it is closed, or "
+             "close the compressor before each checkpoint call";
+    case kWrittenAfterSave:
+      return "is written between a save by hand and the next step call, which a restart does not repeat; write a step's "
+             "output before its save";
+    case kRenamedWhileOpen:
+      return "had been renamed or removed at the checkpoint, while it was still open; close it first";
+    case kUnplaced:
+      return "may have a heading twice, since its loop had no step left and wrote another heading than before; write "
+             "that before the loop";
+    case kLost:
+      return "had bytes at the checkpoint that are no longer there, as may others; clear old output only at step 0";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }
@@ -78,8 +95,10 @@ std::string_view what_and_cure(FileDoubt doubt) {
 
 // A host may export its disk to the others.
 bool FileNote::is_elsewhere(const struct stat& found) const {
-  return machine != 0 && machine != this_machine() && found.st_ino != inode;
+  return is_on_another_machine(machine) && found.st_ino != inode;
 }
+
+bool is_on_another_machine(uint64_t machine) { return machine != 0 && machine != this_machine(); }
 
 std::string describe_doubt(const std::string& name, FileDoubt doubt) {
   if (name == kNameOfPipesToChildren)
@@ -100,7 +119,7 @@ Bytes FileNotes::encode() const {
 }
 
 std::optional<FileNotes> FileNotes::decode(ByteView bytes) {
-  std::optional<archive::ValueReader> reader = archive::unseal(kNotesMagic, bytes);
+  std::optional<archive::ValueReader> reader = archive::unseal(kNotesMagic, after_declared_notes(bytes));
   if (!reader) return std::nullopt;
   FileNotes notes{.is_of_step_call = reader->get<uint64_t>() != 0};
   const auto get_all = [&]<typename Value>(std::map<std::string, Value>& by_name) {
@@ -111,6 +130,7 @@ std::optional<FileNotes> FileNotes::decode(ByteView bytes) {
   };
   get_all(notes.files), get_all(notes.doubts);
   if (reader->has_overrun()) return std::nullopt;
+  std::erase_if(notes.files, [](const auto& each) { return each.second.has_digest(); });
   notes.saved_at = reader->get<int64_t>();  // early notes have none
   notes.saved_before = reader->get<int64_t>();
   return notes;

@@ -21,8 +21,8 @@ struct FileMark {
 
 struct FileNote {
   enum class Kind : uint32_t {
-    kOpened,     // by halyard_file_open, and so it has digests
-    kClosed,     // likewise, and it is complete
+    kOpened,     // these two are of declared files in notes of 0.3.0, and `decode` leaves them out
+    kClosed,     //
     kFlushed,    // the program has opened it, and held nothing back
     kUnflushed,  // it may have
     kOfSteps,    // steps open and close it
@@ -81,6 +81,12 @@ enum class FileDoubt : uint32_t {
   kCleared,
   kAddedAgain,
   kCountedAgain,
+  kOpenedLate,
+  kBehindBuffer,
+  kWrittenAfterSave,
+  kRenamedWhileOpen,
+  kUnplaced,
+  kLost,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);
@@ -113,5 +119,7 @@ Folder youngest_folder_of(const std::string& name);
 int64_t time_of_making(const std::string& name);
 // This machine, if the file is on a disk of its own. Otherwise 0.
 uint64_t local_machine_of(const std::string& name);
+// For a number from that.
+bool is_on_another_machine(uint64_t machine);
 
 }  // namespace halyard::checkpoint

@@ -19,15 +19,14 @@ struct SyncedFiles {
   };
   std::mutex mutex;  // held throughout a save's syncs, so that none relies on another's that is unfinished
   std::map<std::string, Synced> by_name;
-  std::set<std::string> declared;
 };
 SyncedFiles& synced_files() {
   static auto* const files = new SyncedFiles;
   return *files;
 }
 
-// Some kinds of file cannot be synced.
-int error_of_sync(long result) { return result == 0 || errno == EINVAL || errno == EROFS ? 0 : errno; }
+// Some kinds of file cannot be synced. EROFS is no such excuse: ext4 gives it for data that it has given up.
+int error_of_sync(long result) { return result == 0 || errno == EINVAL ? 0 : errno; }
 
 int sync_path(const std::string& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
@@ -74,27 +73,23 @@ int sync_others(std::span<const SeenFile> files, std::set<std::string>& folders,
 }  // namespace
 
 void FileSave::complete(FunctionRef<void()> check) try {
+  declared.complete(check);
+  error = std::max(error, declared.error);
   const std::lock_guard lock(synced_files().mutex);
   std::set<std::string> folders;
-  for (const auto& [name, file] : declared) sync_file_range(file->file().get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-  for (const auto& [name, file] : declared) {
-    FileNote& note = notes.files.at(name);
-    note.begin.digest = file->digest_up_to(note.begin.length, check).value_or(0);
-    const std::optional<uint64_t> digest = file->digest_up_to(note.end.length, check);
-    // It has been emptied just now, and a restore would refuse it. The next save finds that out, and notes the doubt.
-    if (!digest && !notes.doubts.contains(name)) error = EIO;
-    note.end.digest = digest.value_or(0);
-    file->sync(note.end.length);
-    if (synced_files().declared.insert(name).second) folders.insert(folder_of(name));
-  }
   error = std::max(error, sync_others(others, folders, check));
   for (const std::string& folder : folders) error = std::max(error, sync_path(folder));
-  declared.clear();  // which may close files
 } catch (const std::system_error& failure) {
   error = failure.code().value();
 }
 
+Bytes FileSave::encode_notes() const {
+  Bytes bytes = declared.notes.encode();
+  const Bytes rest = notes.encode();
+  bytes.insert(bytes.end(), rest.begin(), rest.end());
+  return bytes;
+}
+
 int sync_closed_file(const std::string& name) { return sync_path(path_of_file(name)); }
-int sync_folder_of(const std::string& name) { return sync_path(folder_of(name)); }
 
 }  // namespace halyard::checkpoint

@@ -2,10 +2,9 @@
 // time is left for the background: reading their new bytes, and syncing.
 #pragma once
 
-#include <memory>
 #include <vector>
 
-#include "checkpoint/files/declared_file.h"
+#include "checkpoint/files/declared/declared_save.h"
 #include "checkpoint/files/undeclared_files.h"
 
 namespace halyard::checkpoint {
@@ -13,7 +12,7 @@ namespace halyard::checkpoint {
 struct FileSave {
   FileNotes notes;
   size_t notes_bytes = 0;
-  std::vector<std::pair<std::string, std::shared_ptr<FileOnDisk>>> declared;
+  DeclaredSave declared;
   std::vector<SeenFile> others;
   int error = 0;        // an errno
   std::string warning;  // of what a restart would do
@@ -21,10 +20,11 @@ struct FileSave {
   // Fills in the digests. When it returns with no `error`, the files and their names survive a loss of power. It
   // throws only what `check` does.
   void complete(FunctionRef<void()> check);
+  // The declared files' notes, and then the others'.
+  Bytes encode_notes() const;
 };
 
-// For a file that the program has closed. Both return 0 or an errno.
+// For a file that the program has closed. It returns 0 or an errno.
 int sync_closed_file(const std::string& name);
-int sync_folder_of(const std::string& name);
 
 }  // namespace halyard::checkpoint

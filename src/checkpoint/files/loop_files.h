@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/part.h"
+#include "checkpoint/files/declared/declared_loop.h"
 #include "checkpoint/files/output_files.h"
 #include "checkpoint/session/agreement.h"
 
@@ -21,6 +22,8 @@ class LoopFiles {
   // After that, unless the loop starts from its initial state.
   void restore(uint64_t step);
   void start();
+  // The restore has been refused.
+  void put_back() { declared_.put_back(); }
 
   void on_call(uint64_t step, bool is_step, bool saves);
   // Flushes. Of a save that comes before any call, the notes are as good as those that were restored.
@@ -34,16 +37,14 @@ class LoopFiles {
  private:
   enum class Phase : uint8_t { kBeforeAnyCall, kAtFirstStep, kGoneOn };
 
-  void share_after_recut(Agreement& agreement, const archive::NotesOfParts& saved);
-
   const Session& session_;
   OutputFiles& files_ = OutputFiles::of_process();
+  DeclaredLoop declared_{session_, files_.declared()};
   OutputFiles::Found found_;
   FileSave save_;
   Phase phase_ = Phase::kGoneOn;
   uint64_t first_step_ = 0;
-  uint64_t restore_ = 0, calls_ = 0;
-  bool is_step_call_ = false;  // the latest call, or before any the one that has saved
+  uint64_t calls_ = 0;
 };
 
 }  // namespace halyard::checkpoint

@@ -19,21 +19,6 @@ namespace {
 
 static_assert(HALYARD_EXIT_FILE_IN_DOUBT == kFileInDoubtStatus);
 
-// As see_files names it.
-std::string name_of_output(const std::string& path) {
-  struct stat facts {
-  }, standard{};
-  if (stat(path.c_str(), &facts) != 0 || fstat(STDOUT_FILENO, &standard) != 0) return name_of_file(path);
-  const bool is_standard = facts.st_dev == standard.st_dev && facts.st_ino == standard.st_ino &&
-                           (!S_ISREG(facts.st_mode) || facts.st_nlink == 0);
-  return is_standard || (S_ISREG(facts.st_mode) && is_inherited(facts)) ? kNameOfStandardOutput : name_of_file(path);
-}
-
-bool can_go_back(const std::string& path) {
-  struct stat facts {};
-  return stat(path.c_str(), &facts) != 0 || (S_ISREG(facts.st_mode) && name_of_output(path) != kNameOfStandardOutput);
-}
-
 uint64_t digest_of_facts(const SeenFile& file) {
   return mix(file.facts.st_ino, file.facts.st_size, nanoseconds_of(file.facts.st_mtim), file.offset);
 }
@@ -42,10 +27,6 @@ std::map<std::string, uint64_t> digests_of_facts(std::span<const SeenFile> files
   std::map<std::string, uint64_t> digests;
   for (const SeenFile& file : files) digests[file.name] = digest_of_facts(file);
   return digests;
-}
-
-[[noreturn]] void fail_to(const char* verb, const std::string& what, int error) {
-  fail(HALYARD_NO_RESOURCES, "cannot {} {}: {}", verb, what, std::generic_category().message(error));
 }
 
 }  // namespace
@@ -67,81 +48,42 @@ void OutputFiles::locked(FunctionRef<void()> work) {
   } catch (const std::system_error& error) {
     note_failed_flush(error.code().value());
   }
-  is_any_staged_ = declared_.is_any_staged();
   is_any_unjudged_ = containers_.is_any_unjudged() || awaits_openings_;
 }
 
-void OutputFiles::open(Agent& agent, const std::string& path, int descriptor, FileHooks hooks) try {
+void OutputFiles::open(Agent& agent, const std::string& path, int descriptor, FileHooks hooks) {
   await_end_of_former_ranks(agent);
   const std::lock_guard lock(mutex_);
   take_settings(agent);
-  if (!can_go_back(path)) {
-    const Fd stream(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-    if (!stream || dup3(stream.get(), descriptor, O_CLOEXEC) < 0) fail_to("open", '\'' + path + '\'', errno);
-    added_[streams_[descriptor] = name_of_output(path)] = std::move(hooks.flush);
-    return;
-  }
   require_loops_in_one_thread(true);
-  begin_open_log();
-  on_length([](uint64_t device, uint64_t inode) { return of_process().written_length(device, inode); });
-  const std::string name = name_of_file(path);
-  const uint64_t key = mix(agent.bootstrap().launch().job, world_incarnation.load());
-  refusing_for_good(agent, [&] {
-    const DeclaredFile& file = declared_.open(name, descriptor, std::move(hooks), key);
-    if (file.is_staged()) is_any_staged_ = true;
-  });
-  watch_.end(name);
-  note_own_disk(agent, name);
+  declared_.open(agent, path, descriptor, std::move(hooks));
+  watch_.end(name_of_file(path));
   watch_exit();
-} catch (const std::system_error& error) {
-  fail_to("open", '\'' + path + '\'', error.code().value());
 }
 
-void OutputFiles::close(Agent* agent, int descriptor) try {
+void OutputFiles::close(Agent* agent, int descriptor) {
   const std::lock_guard lock(mutex_);
-  if (const auto stream = streams_.extract(descriptor)) return void(added_.erase(stream.mapped()));
-  if (exit_watcher_ != getpid()) return;  // a forked child's
-  declared_.close(descriptor, agent ? is_incarnation_over(*agent) : has_failed_.load());
-  if (has_gone_on_) announce(agent);
-} catch (const std::system_error& error) {
-  fail_to("write", "a file that is being closed", error.code().value());
+  const bool is_abandoned = agent && agent->bootstrap().launch().restarts && is_incarnation_over(*agent);
+  const std::optional<Error> error = error_of([&] { declared_.close(descriptor, is_abandoned); });
+  if (has_gone_on_ && exit_watcher_ == getpid()) announce(agent);
+  if (error) throw Error(*error);
 }
 
 void OutputFiles::add(Agent& agent, const std::string& path, std::function<int()> flush) {
   await_end_of_former_ranks(agent);
   const std::lock_guard lock(mutex_);
   take_settings(agent);
-  const std::string name = name_of_output(path);
-  if (declared_.is_open(name))
-    fail(HALYARD_INVALID_ARGUMENT, "'{}' is from halyard_file_open, and needs no more", name);
-  if (const auto note = restored_.find(name); note != restored_.end())
-    refusing_for_good(agent, [&] { require_length(name, note->second); });
-  added_[name] = std::move(flush);
-  containers_.begin(name, {});
-  if (can_go_back(path)) note_own_disk(agent, name);
+  refusing_for_good(agent, [&] { declared_.add(agent, path, std::move(flush)); });
+  containers_.begin(name_of_file(path), {});
+  watch_.end(name_of_file(path));
+  watch_exit();
 }
 
-void OutputFiles::remove(const std::string& path) {
-  const std::lock_guard lock(mutex_);
-  const std::string name = name_of_output(path);
-  if (added_.erase(name) == 0) fail(HALYARD_INVALID_ARGUMENT, "'{}' has not been given to halyard_file_add", name);
-  if (const int error = can_go_back(path) ? std::max(sync_closed_file(name), sync_folder_of(name)) : 0)
-    fail_to("sync", '\'' + name + '\'', error);
-}
+void OutputFiles::remove(const std::string& path) { declared_.remove(path); }
 
 void OutputFiles::ignore(const std::string& pattern) {
   const std::lock_guard lock(mutex_);
   doubts_.ignore(pattern);
-}
-
-bool OutputFiles::is_any_open() {
-  const std::lock_guard lock(mutex_);
-  return declared_.is_any_open();
-}
-
-bool OutputFiles::is_open(const std::string& name) {
-  const std::lock_guard lock(mutex_);
-  return declared_.is_open(name);
 }
 
 void OutputFiles::take_settings(const Agent& agent) {
@@ -157,34 +99,11 @@ void OutputFiles::require_loops_in_one_thread(bool opens) const {
          "write at a place of its own, and use halyard_file_add");
 }
 
-void OutputFiles::note_own_disk(Agent& agent, const std::string& name) {
-  if (agent.bootstrap().launch().hosts == 1 || doubts_.is_ignored(name) || local_machine_of(name) == 0) return;
-  if (agent.bootstrap().launch().page) agent.bootstrap().report({.kind = Report::Kind::kKeepsLocalFile}, {});
-  if (std::exchange(has_told_of_own_disk_, true) || world_incarnation > 0) return;
-  std::fprintf(stderr,
-               "halyard: warning: at rank %d, the file '%s' is on this host's own disk, and cannot follow the rank to "
-               "another; keep it on shared storage\n",
-               agent.self().rank, name.c_str());
-}
-
-void OutputFiles::require_length(const std::string& name, const FileNote& note) const {
-  const struct stat facts = facts_of_file(name);
-  if (std::cmp_greater_equal(facts.st_size, note.end.length) || note.is_elsewhere(facts) || doubts_.is_ignored(name))
-    return;
-  fail(HALYARD_MISMATCH,
-       "the file '{0}' had {1} bytes at the checkpoint, and now has {2}; create it only at step 0; put it back, or set "
-       "HALYARD_IGNORE_FILES={0} to go on without those bytes, or start afresh",
-       name, note.end.length, facts.st_size);
-}
-
-void OutputFiles::compare(Agent& agent, Found& found, FunctionRef<void()> check) {
+void OutputFiles::compare(Agent& agent, Found& found) {
   const std::lock_guard lock(mutex_);
   take_settings(agent);
   if (!found.notes) return;
   doubts_.all().insert(found.notes->doubts.begin(), found.notes->doubts.end());
-  found.matches = declared_.compare(*found.notes, check);
-  for (const auto& [name, note] : found.own)
-    if (added_.contains(name) && !found.notes->doubts.contains(name)) require_length(name, note);
   for (const auto& [name, note] : found.own)
     if (note.kind > FileNote::Kind::kOfSteps && facts_of_file(name).st_size == 0) found.gone.insert(name);
 }
@@ -214,7 +133,7 @@ StepFiles::Loss OutputFiles::loss_of(const std::string& name, const FileNote& no
 }
 
 bool OutputFiles::is_undeclared(const std::string& name) const {
-  return !declared_.is_open(name) && !added_.contains(name) && !doubts_.is_ignored(name);
+  return !declared_.covers(name) && !doubts_.is_ignored(name);
 }
 
 void OutputFiles::take_log() {
@@ -231,9 +150,9 @@ void OutputFiles::on_opening(const Opening& opening, const std::string& path) {
   if (opening.how == kBytes) return repeats_ ? repeats_->totals.on_bytes(opening, path) : void();
   if (opening.how == kProgram) return repeats_ ? repeats_->children.on_program(path) : void();
   const std::string name = name_of_resolved_file(path);
-  if (opening.how == kReadTooSoon) return doubts_.add(name, FileDoubt::kReadTooSoon);
   const bool is_guess = opening.how == kArgument || opening.how == kNearby;
   if (!is_guess && opening.has_no_old_bytes() && emptied_.size() < kMostFirstOpenings) emptied_.insert(name);
+  if (!is_guess && opening.has_no_old_bytes() && emptied_in_.size() < kMostFirstOpenings) emptied_in_[name] = world_incarnation;
   struct stat facts {};
   facts.st_dev = opening.device, facts.st_ino = opening.inode;
   if (restores_ == 0 || !is_undeclared(name) || is_no_output(path) || is_inherited(facts)) return;
@@ -259,23 +178,14 @@ void OutputFiles::begin_watch(const Agent& agent) {
   if (!agent.settings().early_set_up) set_up_began_at_ = file_time();
   if (agent.bootstrap().launch().restarts) error_of([] { begin_open_log(); });  // the first loop tries again
   watch_opens_of_new_code();
-  joiner_ = getpid();
-  on_stale_read([](const std::string& path, int descriptor) { return of_process().serve_reader(path, descriptor); });
 }
 
-// The thread that has the mutex may be waiting for this one.
-bool OutputFiles::serve_reader(const std::string& path, int descriptor) {
-  if (joiner_ != getpid()) return false;
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  return lock && !error_of([&] { declared_.serve_reader(name_of_resolved_file(path), descriptor); });
-}
-
-std::optional<uint64_t> OutputFiles::written_length(uint64_t device, uint64_t inode) {
-  if (joiner_ != getpid()) return std::nullopt;
-  std::optional<uint64_t> length;
-  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock)
-    error_of([&] { length = declared_.written_length(device, inode); });
-  return length;
+bool OutputFiles::was_emptied(const std::string& name) {
+  take_log();
+  const std::optional<FirstOpening> first = first_opening_of(path_of_file(name));
+  const auto logged = emptied_in_.find(name);
+  return (incarnation_ == first_incarnation_ && first && first->was_emptied) ||
+         (logged != emptied_in_.end() && logged->second == world_incarnation);
 }
 
 void OutputFiles::read_log() {
@@ -287,7 +197,7 @@ void OutputFiles::read_log() {
 bool OutputFiles::is_written_anew(const std::string& name, const FileNote& note) const {
   if (note.is_changed == 0 || note.end.length == 0 || note.is_elsewhere(facts_of_file(name))) return false;
   return is_emptied_by_set_up(name) || (incarnation_ == first_incarnation_ && !has_stepped_ && note.appends == 0 &&
-                                        !added_.contains(name) && is_written_by_first_set_up(name, set_up_began_at_));
+                                        is_written_by_first_set_up(name, set_up_began_at_));
 }
 
 bool OutputFiles::is_emptied_by_set_up(const std::string& name) const {
@@ -306,6 +216,7 @@ void OutputFiles::enter_loop(uint64_t loop, bool restores) {
   loops_[loop] = {std::this_thread::get_id()};
   require_loops_in_one_thread(false);
   has_failed_ = is_finalized_ = false;
+  watch_exit();
 }
 
 void OutputFiles::leave_loop(uint64_t loop) {
@@ -314,23 +225,21 @@ void OutputFiles::leave_loop(uint64_t loop) {
   loops_.erase(loop);
 }
 
-uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
+void OutputFiles::restore(uint64_t loop, const Found& found) {
   const std::lock_guard lock(mutex_);
   enter_loop(loop, true);
-  declared_.restore(loop, found.notes ? &*found.notes : nullptr, found.own, found.matches);
-  is_any_staged_ = declared_.is_any_staged();
   has_gone_on_ = false;
   restored_.clear(), saved_bytes_ = {};
   restored_save_at_ = found.notes ? found.notes->saved_at : 0;
   restored_save_before_ = found.notes ? found.notes->saved_before : 0;
   for (const auto& [name, note] : found.own) {
-    if (note.has_digest() || declared_.is_open(name) || doubts_.is_ignored(name)) continue;
+    if (!is_undeclared(name)) continue;
     if (note.is_changed != 0) loops_.at(loop).changed.insert(name);
     if (note.kind > FileNote::Kind::kOfSteps) {
       step_files_.begin_whole(name, note, loss_of(name, note, found));
       continue;
     }
-    if (!added_.contains(name)) containers_.begin(name, note);
+    containers_.begin(name, note);
     if (note.kind == FileNote::Kind::kOfSteps) {
       step_files_.begin(name, note), watch_.end(name);
     } else {
@@ -345,15 +254,14 @@ uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
   for (const auto& [name, note] : found.own)
     if (note.kind == FileNote::Kind::kUnflushed) doubts_.add(name, FileDoubt::kUnflushed);
   emptied_.clear();
-  return ++restores_;
+  ++restores_;
 }
 
-uint64_t OutputFiles::start_loop(Agent& agent, uint64_t loop) {
+void OutputFiles::start_loop(Agent& agent, uint64_t loop) {
   const std::lock_guard lock(mutex_);
   take_settings(agent);
   enter_loop(loop, false);
-  locked([&] { declared_.start_loop(loop); });
-  return ++restores_;
+  ++restores_;
 }
 
 // The program has written them anew from its restored state.
@@ -374,9 +282,8 @@ void OutputFiles::look_at_repeated_step() {
   });
 }
 
-void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_step, bool is_noted_call, bool saves) {
+void OutputFiles::before_steps(uint64_t loop, bool is_step, bool saves) {
   locked([&] {
-    if (is_noted_call && restore == restores_) declared_.reach_noted_call();
     const std::vector<SeenFile> files = look(FileWatch::Moment::kBeforeSteps);
     for (const SeenFile& file : files)
       if (file.is_idle_database && is_undeclared(file.name))
@@ -407,22 +314,12 @@ void OutputFiles::after_first_step(Agent& agent) {
     take_log(), emptied_.clear();
     containers_.after_steps(doubts_.all());
     restored_.clear();
-    declared_.note_steps();
     announce(&agent);
   });
 }
 
-void OutputFiles::commit_ripe_stages(bool is_new_step) {
-  locked([&] {
-    if (has_gone_on_ && is_new_step) declared_.note_steps();
-    if (has_gone_on_) declared_.commit_ripe_stages();
-  });
-}
-
 std::vector<SeenFile> OutputFiles::flush_undeclared(Loop* loop) {
-  const auto added = added_;  // from which a flush may remove its own
-  for (const auto& [name, flush] : added)
-    if (flush && added_.contains(name)) note_failed_flush(flush());
+  declared_.begin_flush();
   const std::vector<Output> outputs = flush_output();
   for (const Output& output : outputs)
     if (output.flushed == Flushed::kDoesNotMatter)
@@ -435,16 +332,9 @@ std::vector<SeenFile> OutputFiles::flush_undeclared(Loop* loop) {
       files.push_back(std::move(childs));
   }
   std::erase_if(files, [&](const SeenFile& file) { return doubts_.is_ignored(file.name); });
-  std::set<std::string> closed;
-  for (const auto& each : added_) closed.insert(each.first);
-  for (SeenFile& file : files) {
-    if (!added_.contains(file.name)) continue;
-    closed.erase(file.name);
-    file.note.kind = FileNote::Kind::kFlushed;
-    file.is_only_synced |= !S_ISREG(file.facts.st_mode) || file.name == kNameOfStandardOutput;
-  }
-  for (const std::string& name : closed)
-    if (std::optional<SeenFile> file = see_closed_file(name)) files.push_back(std::move(*file));
+  std::erase_if(files, [&](const SeenFile& file) { return file.name != kNameOfStandardOutput && declared_.covers(file.name); });
+  for (SeenFile& file : files)
+    if (declared_.covers(file.name)) file.note.kind = FileNote::Kind::kFlushed, file.is_only_synced = true;
   const bool is_first_call = loop && !loop->files;
   if (is_first_call) loop->files = digests_of_facts(files);
   for (SeenFile& file : loop ? std::span(files) : std::span<SeenFile>()) {
@@ -500,8 +390,8 @@ std::string OutputFiles::warning_about(std::span<const SeenFile> files) {
   return "";
 }
 
-FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call) {
-  FileSave save{.notes = {.is_of_step_call = is_step_call, .saved_at = file_time(), .saved_before = exact_file_time()}};
+FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, FunctionRef<DeclaredSave()> save_declared) {
+  FileSave save{.notes = {.saved_at = file_time(), .saved_before = exact_file_time()}};
   locked([&] {
     Loop unentered;
     Loop& own = loops_.contains(loop) ? loops_.at(loop) : unentered;
@@ -514,14 +404,14 @@ FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call)
     for (const SeenFile& file : save.others)
       if (!file.is_only_synced) save.notes.files[file.name] = file.note;
     watch_.put_notes_back(save.notes.files);
-    declared_.save(loop, save);
+    save.declared = save_declared();
     if (has_gone_on_) announce(&agent);
     save.notes.doubts = doubts_.all();
-    save.warning = warning_about(save.others);
+    save.warning = save.declared.warning.empty() ? warning_about(save.others) : save.declared.warning;
   });
   FileNotes yet_to_come;  // known only once the save has waited for the output
   note_lost_output(yet_to_come);
-  save.notes_bytes = save.notes.encode().size() + yet_to_come.encode().size();
+  save.notes_bytes = save.encode_notes().size() + yet_to_come.encode().size();
   save.error = failed_flush();
   return save;
 }
@@ -531,7 +421,6 @@ void OutputFiles::finish_loop(Agent& agent) {
     has_gone_on_ = has_stepped_ = true;
     restored_.clear();
     look(FileWatch::Moment::kLast), look_at_repeated_step(), emptied_.clear();
-    declared_.finish_loop();
     announce(&agent);
   });
 }
@@ -547,7 +436,7 @@ void OutputFiles::finalize(Agent& agent) {
   has_gone_on_ = is_finalized_ = true;
   const std::optional<Error> error = error_of([&] { declared_.finalize(); });
   announce(&agent);
-  if (error) fail(HALYARD_NO_RESOURCES, "cannot write a file from halyard_file_open: {}", error->what());
+  if (error) throw Error(*error);
   if (is_exiting_well_) watch_exit();  // this is an exit handler that has come after ours
 }
 
@@ -564,15 +453,13 @@ void OutputFiles::watch_exit() {
 // Only the status shows that the program has done all its work. glibc lets a handler call exit again.
 void OutputFiles::at_exit(int status) {
   if (exit_watcher_ != getpid()) return;
-  if (status != 0) {  // another thread may be stuck in a call
-    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) error_of([&] { declared_.put_tails_back(); });
-    return;
-  }
+  if (status != 0) return;
   std::unique_lock lock(mutex_);
   is_exiting_well_ = true;
-  if (!is_finalized_ || has_failed_) return;
-  const std::optional<Error> error = error_of([&] { declared_.drop_tails(); });
-  if (error) std::fprintf(stderr, "halyard: cannot write a file from halyard_file_open: %s\n", error->what());
+  if (has_failed_) return;
+  const std::optional<Error> error = error_of([&] { declared_.end(is_finalized_); });
+  if (error) std::fprintf(stderr, "halyard: %s\n", error->what());
+  if (!is_finalized_ && !error) return;
   doubts_.announce(nullptr);
   lock.unlock();
   if (error || doubts_.is_status_owed()) std::exit(kFileInDoubtStatus);

@@ -7,7 +7,8 @@
 #include <thread>
 
 #include "checkpoint/files/containers.h"
-#include "checkpoint/files/declared_files.h"
+#include "checkpoint/files/declared/declared_files.h"
+#include "checkpoint/files/file_save.h"
 #include "checkpoint/files/saved_bytes.h"
 #include "checkpoint/files/step_files.h"
 #include "checkpoint/files/totals.h"
@@ -29,39 +30,34 @@ class OutputFiles {
   void add(Agent& agent, const std::string& path, std::function<int()> flush);
   void remove(const std::string& path);
   void ignore(const std::string& pattern);
-  // From now on a reader of a declared file gets what has been written to it, or the file is in doubt.
-  // In a job with restarts new children are watched from now on too, and otherwise from the first loop.
+  DeclaredFiles& declared() { return declared_; }
+  // In a job with restarts new children are watched from now on, and otherwise from the first loop.
   void begin_watch(const Agent& agent);
 
   // What one restore has found.
   struct Found {
-    std::optional<FileNotes> notes;       // with what other members have saved of declared files, after a recut
+    std::optional<FileNotes> notes;     
     std::map<std::string, FileNote> own;  // those that this member answers for
-    DeclaredFiles::Matches matches;
     // Of those that steps have written whole: the missing or empty ones, and which of them some member's set-up has
     // left so.
     std::set<std::string> gone, cleared;
     bool is_of_this_job = false;
   };
-  bool is_open(const std::string& name);
-  bool is_any_open();
-  // It changes no file. Throws HALYARD_MISMATCH if one is not as noted.
-  void compare(Agent& agent, Found& found, FunctionRef<void()> check);
+  void compare(Agent& agent, Found& found);
   // Turns each key_of_path into whether the set-up of this process has emptied or removed that file.
   void mark_emptied_by_set_up(std::span<uint64_t> keys);
-  // These two return a number that `before_steps` compares. `loop` stands for the checkpoint object.
-  uint64_t restore(uint64_t loop, const Found& found);
-  uint64_t start_loop(Agent& agent, uint64_t loop);
+  // `loop` stands for the checkpoint object.
+  void restore(uint64_t loop, const Found& found);
+  void start_loop(Agent& agent, uint64_t loop);
   // At a loop's first call, if that is for the step which it has restored.
-  void before_steps(uint64_t loop, uint64_t restore, bool is_step, bool is_noted_call, bool saves);
+  void before_steps(uint64_t loop, bool is_step, bool saves);
   void after_first_step(Agent& agent);
   void at_each_call(bool is_new_step) {
-    if (is_any_staged_.load(std::memory_order_relaxed)) commit_ripe_stages(is_new_step);  // the mutex orders the rest
     if (is_new_step && is_any_unjudged_.load(std::memory_order_relaxed)) look_at_repeated_step();
   }
   // Now and then, so that the log of opened files stays short.
   void read_log();
-  FileSave begin_save(Agent& agent, uint64_t loop, bool is_step_call);
+  FileSave begin_save(Agent& agent, uint64_t loop, FunctionRef<DeclaredSave()> save_declared);
   void finish_loop(Agent& agent);
   void leave_loop(uint64_t loop);
   // halyard_finalize has succeeded so far, or has failed.
@@ -87,13 +83,9 @@ class OutputFiles {
   void enter_loop(uint64_t loop, bool restores);
   void require_loops_in_one_thread(bool opens) const;
   void take_settings(const Agent& agent);
-  void note_own_disk(Agent& agent, const std::string& name);
-  void require_length(const std::string& name, const FileNote& note) const;
-  void commit_ripe_stages(bool is_new_step);
   void look_at_repeated_step();
   void accept_rewritten_files();
-  bool serve_reader(const std::string& path, int descriptor);
-  std::optional<uint64_t> written_length(uint64_t device, uint64_t inode);
+  bool was_emptied(const std::string& name);
   void take_log();
   bool is_of_lost_steps(int64_t time) const;
   void on_opening(const Opening& opening, const std::string& path);
@@ -113,7 +105,7 @@ class OutputFiles {
   // A flush may close a file, as when Python collects garbage.
   std::recursive_mutex mutex_;
   Doubts doubts_;
-  DeclaredFiles declared_{doubts_};
+  DeclaredFiles declared_{mutex_, doubts_, [this](const std::string& name) { return was_emptied(name); }};
   FileWatch watch_;
   StepFiles step_files_;
   Containers containers_;
@@ -129,19 +121,16 @@ class OutputFiles {
   uint32_t first_incarnation_ = 0, incarnation_ = 0;  // of any loop, and of the latest
   bool has_stepped_ = false;
   bool awaits_openings_ = false;  // from going back until the steps have been saved again
-  std::map<std::string, std::function<int()>> added_;
-  std::map<int, std::string> streams_;        // opened, but no regular files, and so only added
+  std::map<std::string, Incarnation> emptied_in_;  // when each was last emptied
   std::map<std::string, FileNote> restored_;  // until the steps have gone on
   std::map<uint64_t, Loop> loops_;
   std::set<std::string> warned_of_;
   uint64_t restores_ = 0;
-  std::atomic<bool> is_any_staged_ = false, is_any_unjudged_ = false;
+  std::atomic<bool> is_any_unjudged_ = false;
   std::atomic<bool> has_failed_ = false;
   bool has_gone_on_ = true;  // since the latest restore
-  bool has_told_of_own_disk_ = false;
   bool is_finalized_ = false, is_exiting_well_ = false;
   pid_t exit_watcher_ = 0;
-  std::atomic<pid_t> joiner_ = 0;
 };
 
 }  // namespace halyard::checkpoint

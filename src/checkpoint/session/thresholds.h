@@ -65,14 +65,17 @@ constexpr size_t kMostUnitsFoundByFile = 500;
 
 // A declared file is read and copied in such blocks.
 constexpr uint64_t kFileBlockBytes = 256 * kKiB;
-// Its stage is memory, and is committed without waiting for a save once it holds this much.
-constexpr uint64_t kMostStagedBytes = 16 * kMiB;
-// So much of the tails that have been cut off is kept in memory, until the program has shown that it goes on.
-constexpr uint64_t kLongestKeptTail = 64 * kMiB;
-// Each loop that is under way asks again and again for the digests at two lengths.
+constexpr uint64_t kFileCopyBytes = 16 * kMiB;
+// Two writes within this time may get the same date.
+constexpr Duration kFileTimeTick = 20ms;
+// Up to this length, a report that has been closed is kept for a restart by a copy, and not by a second name.
+constexpr uint64_t kLongestCopyOfAClosedFile = 256 * kMiB;
+// A save notes so many closed files by themselves. Older ones go to a list beside them.
+constexpr size_t kMostUnlistedFiles = 256;
+// A save looks whether the listed ones are still there, if this long has passed for each since the last look.
+constexpr Duration kTimeToLookForAListedFile = 200us;
+// Saves of several loops may ask for a file's digests out of order.
 constexpr size_t kMostKnownDigests = 16;
-// The program gets a copy in memory, if it reads a declared file that has an earlier run's bytes.
-constexpr uint64_t kLongestCopyForAReader = 256 * kMiB;
 // So much of an undeclared file is compared on each side of the noted length.
 constexpr uint64_t kFileSampleBytes = 256;
 // And so much is searched for output that is there twice, or for a filling.

@@ -1,0 +1,66 @@
+// The declared files that have been closed. A save notes the latest by themselves, and the rest by the length and digest
+// of a *list*: a side file to which their notes are appended. So no save is dearer than the one before.
+// Its functions throw std::system_error if the system refuses.
+#pragma once
+
+#include <set>
+
+#include "base/time.h"
+#include "checkpoint/files/declared/declared_save.h"
+#include "checkpoint/files/declared/versions.h"
+
+namespace halyard::checkpoint {
+
+class ClosedFiles {
+ public:
+  // A list is a side file of one that it names, or else of this one.
+  static constexpr const char* kHomeOfStrayList = "closed";
+
+  struct Record {
+    enum class Origin : uint8_t { kOpened, kOpenedBeforeGoingBack, kRestored };
+
+    DeclaredNote note;
+    Origin origin{};
+    bool is_kept = false;   // by a side file, in case the program renames or removes it
+    uint64_t noted_at = 0;  // the number of the first save that may have noted it
+    std::string older{};    // see OpenFile::older
+  };
+
+  const std::map<std::string, Record>& all() const { return records_; }
+  const Record* find(const std::string& name) const;
+  void put(const std::string& name, Record record);
+  void erase(const std::string& name);
+  bool is_restored(const std::string& name) const;
+  // The program has gone back by hand, and may open them again.
+  void allow_reopening();
+  void clear() { *this = {}; }
+
+  // `kept_saves` has the numbers of those that a restart may still go back to, and `number` is this one's.
+  void save(DeclaredSave& save, uint64_t number, const std::set<uint64_t>& kept_saves);
+  // The name gets what the note says. False if no version has the noted bytes.
+  bool take_back(const std::string& name, const DeclaredNote& note, Versions& versions, Progress progress);
+
+  // Adds what their lists have to the notes' files. Returns the name of any list that is lost.
+  static std::optional<std::string> read_lists(DeclaredNotes& notes);
+
+ private:
+  struct LinkOfGoneFile {
+    std::string name;
+    uint64_t inode = 0, noted_at = 0, gone_at = 0;
+  };
+
+  void look_for(const std::string& name, Record& record, uint64_t number);
+  void list_unlisted();
+  void start_list_anew();
+  bool is_in_place(const std::string& name, const DeclaredNote& note, const FileFacts& facts) const;
+
+  std::map<std::string, Record> records_;
+  std::set<std::string> unlisted_;
+  std::vector<LinkOfGoneFile> links_;
+  std::string list_name_;
+  Prefix list_bytes_;
+  std::shared_ptr<SyncedFile> list_;
+  Time looked_at_ = now();  // for the listed ones
+};
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,412 @@
+#include "checkpoint/files/declared/declared_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "base/digest.h"
+#include "checkpoint/files/flush.h"
+#include "checkpoint/session/session.h"
+#include "checkpoint/session/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// As a save names what it finds open.
+std::string name_of_output(const std::string& path) {
+  struct stat facts {};
+  struct stat standard {};
+  if (stat(path.c_str(), &facts) != 0 || fstat(STDOUT_FILENO, &standard) != 0) return name_of_declared_file(path);
+  const bool is_standard = facts.st_dev == standard.st_dev && facts.st_ino == standard.st_ino &&
+                           (!S_ISREG(facts.st_mode) || facts.st_nlink == 0);
+  return is_standard || (S_ISREG(facts.st_mode) && is_inherited(facts)) ? kNameOfStandardOutput : name_of_file(path);
+}
+
+bool is_regular_output(const std::string& path) {
+  struct stat facts {};
+  return stat(path.c_str(), &facts) != 0 || (S_ISREG(facts.st_mode) && name_of_output(path) != kNameOfStandardOutput);
+}
+
+void throw_if_failed(int error) {
+  if (error != 0) throw std::system_error(error, std::generic_category());
+}
+
+}  // namespace
+
+void DeclaredFiles::locked(const char* doing, FunctionRef<void()> work) try {
+  const std::lock_guard lock(mutex_);
+  follow_rejoin();
+  work();
+} catch (const std::system_error& error) {
+  fail(HALYARD_NO_RESOURCES, "cannot {}: {}", doing, error.code().message());
+}
+
+// The set-up is repeated, in part.
+void DeclaredFiles::follow_rejoin() {
+  if (std::exchange(incarnation_, world_incarnation) == incarnation_) return;
+  closed_.clear();
+  awaited_.clear();
+  loops_.clear();
+  std::erase_if(open_, [](const auto& each) { return !each.second->file.is_held_by_program(); });
+  for (const auto& [name, open] : open_) {
+    open->going_back.reset();
+    open->doubt.reset();
+  }
+}
+
+// A flush may close a file, so whoever flushes goes through a copy.
+std::vector<DeclaredFiles::OpenPointer> DeclaredFiles::open_files() const {
+  std::vector<OpenPointer> files;
+  files.reserve(open_.size());
+  for (const auto& [name, open] : open_) files.push_back(open);
+  return files;
+}
+
+DeclaredFiles::OpenPointer DeclaredFiles::open_file_of(int descriptor) const {
+  const auto name = names_.find(descriptor);
+  const auto found = name != names_.end() ? open_.find(name->second) : open_.end();
+  return found != open_.end() && found->second->file.descriptor() == descriptor ? found->second : nullptr;
+}
+
+void DeclaredFiles::flush_open_files() {
+  for (const OpenPointer& open : open_files()) open->file.flush();
+}
+
+void DeclaredFiles::open(Agent& agent, const std::string& path, int descriptor, FileHooks hooks) {
+  locked(fmt::format("open '{}'", path).c_str(), [&] {
+    process_ = getpid();
+    is_only_rank_ = agent.size() == 1;
+    if (const OpenPointer released = open_file_of(descriptor)) close_file(released);  // by Fortran's plain CLOSE
+    const std::string name = name_of_output(path);
+    if (!is_regular_output(path)) {
+      const Fd stream(or_throw(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC)));
+      or_throw(dup3(stream.get(), descriptor, O_CLOEXEC));
+      streams_[descriptor] = name;
+      return added_.add(name, std::move(hooks.flush), false);
+    }
+    if (const auto old = open_.find(name); old != open_.end() && old->second->incarnation != incarnation_) {
+      old->second->file.disconnect();
+      open_.erase(old);
+    }
+    const ClosedFiles::Record* const closed = closed_.find(name);
+    if (open_.contains(name) || (closed && closed->origin == ClosedFiles::Record::Origin::kOpened))
+      fail(HALYARD_INVALID_ARGUMENT, "'{}' has been opened before; open it once, and keep it open while it is written",
+           name);
+    const uint64_t key = mix(agent.bootstrap().launch().job, incarnation_);
+    const OpenPointer open = std::make_shared<Open>(name, descriptor, std::move(hooks), key);
+    open->incarnation = incarnation_;
+    open->noted_at = saves_ + 1;
+    open->is_of_a_step =
+        std::ranges::any_of(loops_, [](const auto& each) { return each.second.stage == Loop::Stage::kInSteps; });
+    resume_late(*open);
+    closed_.erase(name);
+    open_[name] = open;
+    names_[descriptor] = name;
+    warn_of_own_disk(agent, name);
+  });
+}
+
+void DeclaredFiles::close(int descriptor, bool is_abandoned) {
+  locked("write a file that is being closed", [&] {
+    if (process_ != getpid()) return;
+    if (const auto stream = streams_.extract(descriptor); stream && added_.contains(stream.mapped()))
+      added_.remove(stream.mapped());
+    const OpenPointer open = open_file_of(descriptor);
+    names_.erase(descriptor);
+    if (open && is_abandoned) open_.erase(open->file.name());
+    if (open && !is_abandoned) close_file(open);
+  });
+}
+
+// The program has flushed it.
+void DeclaredFiles::close_file(const OpenPointer& open) {
+  using enum ClosedFiles::Record::Origin;
+  OpenFile& file = open->file;
+  const bool is_of_this_incarnation = open->incarnation == incarnation_;
+  file.let_go();
+  open_.erase(file.name());
+  if (!is_of_this_incarnation && !open->going_back) return;  // a set-up that closes it before it opens it again
+  if (is_of_this_incarnation) make_up_for_points(*open);
+  const std::optional<DeclaredNote> note = complete(*open);
+  if (!note) return;
+  closed_.put(file.name(), {.note = *note,
+                            .origin = is_of_this_incarnation ? kOpened : kOpenedBeforeGoingBack,
+                            .is_kept = !open->is_of_a_step && file.swap_link_for_copy(),
+                            .noted_at = open->noted_at,
+                            .older = file.older()});
+}
+
+void DeclaredFiles::close_released_files() {
+  for (const OpenPointer& open : open_files())
+    if (!open->file.is_held_by_program()) close_file(open);
+}
+
+// No later save would fail for it, so a failure is a doubt too.
+std::optional<DeclaredNote> DeclaredFiles::complete(Open& open) try {
+  OpenFile& file = open.file;
+  throw_if_failed(file.flush());
+  if (!has_put_back_) file.sides().take_name_again(file.identity().inode);
+  if (open.doubt) doubts_.add(file.name(), *open.doubt);
+  if (const std::optional<FileDoubt> doubt = file.check_length()) doubts_.add(file.name(), *doubt);
+  const std::optional<DeclaredNote> note = file.complete();
+  if (!note) doubts_.add(file.name(), FileDoubt::kChanged);
+  if (note && open.must_end_as && note->bytes != open.must_end_as) doubts_.add(file.name(), FileDoubt::kOpenedLate);
+  return note;
+} catch (const std::system_error&) {
+  doubts_.add(open.file.name(), FileDoubt::kUnwritten);
+  throw;
+}
+
+void DeclaredFiles::add(Agent& agent, const std::string& path, std::function<int()> flush) {
+  locked(fmt::format("add '{}'", path).c_str(), [&] {
+    const std::string name = name_of_output(path);
+    if (open_.contains(name)) fail(HALYARD_INVALID_ARGUMENT, "'{}' is from halyard_file_open, and needs no more", name);
+    added_.add(name, std::move(flush), is_regular_output(path));
+    if (is_regular_output(path)) warn_of_own_disk(agent, name);
+  });
+}
+
+void DeclaredFiles::remove(const std::string& path) {
+  locked(fmt::format("sync '{}'", path).c_str(), [&] {
+    const std::string name = name_of_output(path);
+    if (!added_.contains(name)) fail(HALYARD_INVALID_ARGUMENT, "'{}' has not been given to halyard_file_add", name);
+    throw_if_failed(added_.remove(name));
+  });
+}
+
+void DeclaredFiles::note_failed_write(int descriptor, int error) {
+  const std::lock_guard lock(mutex_);
+  if (const OpenPointer open = open_file_of(descriptor)) open->file.note_error(error);
+}
+
+void DeclaredFiles::note_buffer(int descriptor) {
+  const std::lock_guard lock(mutex_);
+  if (const OpenPointer open = open_file_of(descriptor)) open->is_behind_buffer = true;
+}
+
+bool DeclaredFiles::covers(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return open_.contains(name) || added_.contains(name);
+}
+
+bool DeclaredFiles::is_any_open() const {
+  const std::lock_guard lock(mutex_);
+  return !open_.empty();
+}
+
+void DeclaredFiles::begin_flush() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [name, open] : open_) open->is_behind_buffer = false;
+  note_failed_flush(added_.flush_all());
+}
+
+void DeclaredFiles::warn_of_own_disk(Agent& agent, const std::string& name) {
+  if (agent.bootstrap().launch().hosts == 1 || doubts_.is_ignored(name) || local_machine_of(name) == 0) return;
+  if (agent.bootstrap().launch().page) agent.bootstrap().report({.kind = Report::Kind::kKeepsLocalFile}, {});
+  if (std::exchange(has_warned_of_own_disk_, true) || world_incarnation > 0) return;
+  std::fprintf(stderr,
+               "halyard: warning: at rank %d, the file '%s' is on this host's own disk, and cannot follow the rank to "
+               "another; keep it on shared storage\n",
+               agent.self().rank, name.c_str());
+}
+
+void DeclaredFiles::put_back() {
+  locked("put a declared file back", [&] {
+    has_put_back_ = true;
+    for (const auto& [name, open] : open_) open->file.sides().give_name_back(open->file.identity().inode, open->file.older());
+    for (const auto& [name, closed] : closed_.all())
+      if (!closed.older.empty()) SideFiles(name).give_name_back(closed.note.inode, closed.older);
+  });
+}
+
+void DeclaredFiles::take_names_again() {
+  has_put_back_ = false;
+  for (const auto& [name, open] : open_) open->file.sides().take_name_again(open->file.identity().inode);
+  for (const auto& [name, closed] : closed_.all())
+    if (closed.note.has_digest() && FileFacts::of(name).inode != closed.note.inode)
+      SideFiles(name).take_name_again(closed.note.inode);
+}
+
+DeclaredFiles::Loop& DeclaredFiles::enter(uint64_t loop) {
+  has_begun_a_loop_ = true;
+  if (has_put_back_) take_names_again();
+  close_released_files();
+  return loops_[loop] = {.latest_saves = {saves_, saves_}};
+}
+
+// A file that the process has kept open while it rejoined still has what this loop had written.
+void DeclaredFiles::start(uint64_t loop) {
+  locked("take a declared file back", [&] {
+    enter(loop);
+    for (const OpenPointer& open : open_files()) {
+      OpenFile& file = open->file;
+      file.flush();
+      const auto earlier = open->prologues.find(loop);
+      if (earlier != open->prologues.end() && open->incarnation != incarnation_ && !open->going_back) {
+        const std::optional<Prefix> bytes = file.contents()->prefix(earlier->second.begin, kUninterrupted);
+        file.cut_to(bytes.value_or(Prefix()), kUninterrupted);
+        if (!bytes) doubts_.add(file.name(), FileDoubt::kChanged);
+        open->going_back = {loop, file.length()};
+      }
+      open->prologues[loop] = {file.length(), file.length()};
+    }
+  });
+}
+
+void DeclaredFiles::at_first_call(uint64_t loop, bool ends_prologue) {
+  locked("look at a declared file", [&] {
+    Loop& own = loops_[loop];
+    own.stage = Loop::Stage::kInSteps;
+    note_failed_flush(added_.flush_all());
+    added_.at_first_call(loop);
+    if (own.restored || !ends_prologue) return;
+    flush_open_files();
+    for (const auto& [name, open] : open_) open->prologues[loop].end = open->file.length();
+  });
+}
+
+void DeclaredFiles::save_open_file(Open& open, uint64_t loop, DeclaredSave& save) {
+  OpenFile& file = open.file;
+  const std::string& name = file.name();
+  const bool is_behind_buffer = open.is_behind_buffer;
+  throw_if_failed(file.flush());
+  DeclaredNote note = file.note();
+  if (open.doubt) doubts_.add(name, *open.doubt);
+  if (open.must_end_as) doubts_.add(name, FileDoubt::kOpenedLate);
+  if (const std::optional<FileDoubt> doubt = file.check_length()) doubts_.add(name, *doubt);
+  if (is_behind_buffer) note.evidence = DeclaredNote::Evidence::kBehindBuffer;
+  const auto prologue = open.prologues.find(loop);
+  if (prologue != open.prologues.end()) note.prologue = prologue->second;
+  save.notes.files[name] = note;
+  save.open.push_back({name, file.contents(), doubts_.is_excused(name)});
+
+  const bool is_late = prologue == open.prologues.end();
+  if ((!is_late && !is_behind_buffer) || !save.warning.empty() || doubts_.is_excused(name)) return;
+  if (warned_of_.size() < kMostNamedFiles && warned_of_.insert(name).second)
+    save.warning = fmt::format("after a restart the job would end with status {}, since {}", kFileInDoubtStatus,
+                               describe_doubt(name, is_late ? FileDoubt::kOpenedLate : FileDoubt::kBehindBuffer));
+}
+
+DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point) {
+  DeclaredSave save{.notes = {.point = point}};
+  const std::lock_guard lock(mutex_);
+  follow_rejoin();
+  try {
+    close_released_files();
+    Loop& own = loops_[loop];
+    own.latest_saves = {own.latest_saves[1], ++saves_};
+    if (++own.saves_since_restore == 2) judge_unopened(loop);  // each member has voted on the first
+    std::set<uint64_t> kept_saves;
+    for (const auto& [each, other] : loops_) kept_saves.insert(other.latest_saves.begin(), other.latest_saves.end());
+
+    for (const auto& [name, awaited] : awaited_)
+      if (awaited.note.owner != DeclaredNote::Owner::kWhoeverOpens) save.notes.files[name] = awaited.note;
+    flush_open_files();
+    closed_.save(save, saves_, kept_saves);
+    added_.save(loop, save);
+    own.lengths_at_save.clear();
+    for (const OpenPointer& open : open_files()) {
+      save_open_file(*open, loop, save);
+      if (point == DeclaredNotes::Point::kAfterAStep) own.lengths_at_save[open->file.name()] = open->file.length();
+    }
+  } catch (const std::system_error& error) {
+    save.error = error.code().value();
+  }
+  return save;
+}
+
+// A restart from that save takes the file back at this call, and never writes those bytes again.
+void DeclaredFiles::look_for_late_writes(uint64_t loop) {
+  locked("look at a declared file", [&] {
+    flush_open_files();
+    for (const auto& [name, length] : std::exchange(loops_[loop].lengths_at_save, {})) {
+      const auto found = open_.find(name);
+      const ClosedFiles::Record* const closed = closed_.find(name);
+      if (found != open_.end() ? found->second->file.length() == length : !closed || closed->note.bytes.length == length)
+        continue;
+      SideFiles(name).mark_late_write(length);
+      if (found != open_.end() && found->second->going_back && found->second->going_back->is_to_a_save_by_hand)
+        doubts_.add(name, FileDoubt::kWrittenAfterSave);
+      else if (!doubts_.is_excused(name) && warned_of_.size() < kMostNamedFiles && warned_of_.insert(name).second)
+        std::fprintf(stderr, "halyard: warning: after a restart the job would end with status %d, since %s\n",
+                     kFileInDoubtStatus, describe_doubt(name, FileDoubt::kWrittenAfterSave).c_str());
+    }
+  });
+}
+
+void DeclaredFiles::finish(uint64_t loop, Progress progress) {
+  pass_point(loop, progress);
+  locked("write a declared file", [&] {
+    loops_[loop].stage = Loop::Stage::kFinished;
+    close_released_files();
+    judge_unopened(loop);
+    for (const OpenPointer& open : open_files()) {
+      open->file.flush();
+      open->prologues.erase(loop);
+    }
+  });
+}
+
+void DeclaredFiles::forget(uint64_t loop) {
+  const std::lock_guard lock(mutex_);
+  added_.forget(loop);
+  const auto found = loops_.find(loop);
+  if (found == loops_.end()) return;
+  has_left_a_loop_ |= found->second.stage != Loop::Stage::kFinished;
+  if (!found->second.restored || found->second.has_reached_point) loops_.erase(found);  // or a file may still need it
+}
+
+void DeclaredFiles::finalize() {
+  locked("write a declared file", [&] {
+    if (has_put_back_) return;
+    for (const auto& [loop, each] : loops_) pass_point(loop, kUninterrupted);
+    close_released_files();
+    take_names_again();
+    for (const auto& [name, awaited] : awaited_)
+      if (awaited.note.owner == DeclaredNote::Owner::kThisRank) doubts_.add(name, FileDoubt::kOpenedLate);
+    for (const OpenPointer& open : open_files()) complete(*open);
+    throw_if_failed(added_.sync_all());
+    // Those that still have their names need no second one, since no restart follows.
+    for (const auto& [name, open] : open_)
+      if (FileFacts::of(name).is_same_file(open->file.identity())) open->file.sides().unlink(open->file.identity().inode);
+    for (const auto& [name, closed] : closed_.all())
+      if (FileFacts::of(name).inode == closed.note.inode) SideFiles(name).unlink(closed.note.inode);
+  });
+}
+
+// Unless its status shows that the program has done all its work, a later loop's checkpoint may still need a side file.
+// A rank that has begun no loop may be leaving for another's error in the set-up.
+void DeclaredFiles::end(bool is_finalized) {
+  locked("write a declared file", [&] {
+    const auto is_finished = [](const auto& each) { return each.second.stage == Loop::Stage::kFinished; };
+    const bool have_loops_ended = has_begun_a_loop_ && !has_left_a_loop_ && std::ranges::all_of(loops_, is_finished);
+    if (process_ != 0 && process_ != getpid()) return;
+    if (!is_finalized && !have_loops_ended) return;
+    if (std::exchange(has_put_back_, false)) return take_names_again();
+    for (const OpenPointer& open : open_files()) {
+      throw_if_failed(open->file.flush());
+      std::set<std::string> synced_folders;
+      open->file.contents()->sync(open->file.length(), folder_of_name(open->file.name()), synced_folders);
+    }
+    if (!added_.is_empty()) flush_c_streams();  // which exit would do only after this
+    throw_if_failed(added_.sync_all());
+    if (has_begun_a_loop_ || is_only_rank_) remove_side_files();
+  });
+}
+
+// Those of a file that is in doubt may be the only ones with its saved bytes.
+void DeclaredFiles::remove_side_files() {
+  SideListing listing;
+  const auto remove_those_of = [&](const std::string& name) {
+    if (doubts_.all().contains(name) && !doubts_.is_ignored(name)) return;
+    for (const std::string& side : listing.all_of(SideFiles(name))) remove_side_file(side);
+  };
+  for (const auto& [name, open] : open_) remove_those_of(name);
+  for (const auto& [name, closed] : closed_.all()) remove_those_of(name);
+  for (const std::string& name : inherited_) remove_those_of(name);
+  if (closed_.all().size() > kMostUnlistedFiles) remove_those_of(ClosedFiles::kHomeOfStrayList);
+}
+
+}  // namespace halyard::checkpoint

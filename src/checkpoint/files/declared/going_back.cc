@@ -1,0 +1,286 @@
+// How the declared files get their noted bytes.
+#include <algorithm>
+
+#include "base/error.h"
+#include "checkpoint/files/declared/declared_files.h"
+#include "checkpoint/files/flush.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+using NoteState = DeclaredNote::State;
+using NoteOwner = DeclaredNote::Owner;
+
+// With no digest to go by, it has to be what the file held before it was opened.
+std::optional<Version> older_bytes_of(const OpenFile& file, uint64_t most, Progress progress) {
+  Fd older = file.older().empty() ? Fd() : open_to_read(file.older());
+  if (!older) return std::nullopt;
+  const std::optional<Prefix> bytes = read_prefix(older, {}, std::min(most, FileFacts::of(older).length), progress);
+  if (!bytes || bytes->length == 0) return std::nullopt;
+  return Version{file.older(), std::move(older), *bytes};
+}
+
+FileDoubt doubt_of_loss(const DeclaredNote& note) {
+  return is_on_another_machine(note.machine) ? FileDoubt::kElsewhere : FileDoubt::kLost;
+}
+
+}  // namespace
+
+DeclaredFiles::Restored DeclaredFiles::compare(DeclaredNotes notes, bool is_of_this_job, Progress progress) {
+  locked("read a declared file", [&] {
+    versions_ = {};
+    // A job that has finished removes its lists, and its checkpoint may still be resumed.
+    if (const std::optional<std::string> lost = ClosedFiles::read_lists(notes); lost && is_of_this_job)
+      doubts_.add(*lost, FileDoubt::kLost);
+    added_.compare(notes.files);
+    for (const auto& [name, note] : notes.files) {
+      const bool is_own = note.owner == NoteOwner::kThisRank;
+      if (open_.contains(name) ? note.has_digest() : is_own && note.state == NoteState::kOpen)
+        require_version(name, note, progress);
+      if (note.owner == NoteOwner::kThisRankIfNoneOpens && note.has_digest())
+        facts_at_restore_[name] = FileFacts::of(name);
+    }
+  });
+  return {notes.point, std::move(notes.files), is_of_this_job};
+}
+
+// On another host's own disk the work is worth more than the file, which is then only in doubt.
+void DeclaredFiles::require_version(const std::string& name, const DeclaredNote& note, Progress progress) {
+  if (note.bytes.length == 0 || doubts_.is_excused(name) || is_on_another_machine(note.machine)) return;
+  const auto open = open_.find(name);
+  if (open != open_.end() && open->second->file.begins_with(note.bytes, progress)) return;
+  if (versions_.find(SideFiles(name), note.bytes, {}, progress) || versions_.in(name, note.bytes, progress)) return;
+  const std::string& found = open != open_.end() ? open->second->file.older() : name;
+  const uint64_t length = found.empty() ? 0 : FileFacts::of(found).length;
+  fail(HALYARD_MISMATCH,
+       "the saved steps wrote {0} bytes to the file '{1}', which now {2}; put that file back, or set "
+       "HALYARD_IGNORE_FILES={1} to go on without them, or start afresh",
+       note.bytes.length, name,
+       length < note.bytes.length ? fmt::format("has only {}", length) : "has others in their place");
+}
+
+// Those that are open go back at once, so that the program can read them, and again at the point.
+void DeclaredFiles::restore(uint64_t loop, Restored restored, Progress progress) {
+  locked("take a declared file back", [&] {
+    const bool is_repeated = loops_.contains(loop);
+    Loop& own = enter(loop);
+    added_.restore(loop, restored.files, restored.is_of_this_job, is_repeated);
+    if (is_repeated) closed_.allow_reopening();
+    if (restored.point == DeclaredNotes::Point::kRestore) {
+      take_all_back(loop, own.restored.emplace(std::move(restored)), !is_repeated, progress);
+      own.has_reached_point = true;
+      return;
+    }
+    flush_for_going_back();
+    for (const OpenPointer& open : open_files()) {
+      const auto note = restored.files.find(open->file.name());
+      if (note == restored.files.end() || note->second.state != NoteState::kOpen) continue;
+      if (is_repeated || !has_later_save(*open, loop, note->second, progress)) take_back(*open, loop, note->second, progress);
+    }
+    own.restored = std::move(restored);
+  });
+}
+
+// The program may have put a buffer of its own around a file.
+void DeclaredFiles::flush_for_going_back() {
+  if (!open_.empty()) flush_output();
+  flush_open_files();
+  close_released_files();
+}
+
+// Of two objects that are restored with no step between, the later save wins.
+bool DeclaredFiles::has_later_save(Open& open, uint64_t loop, const DeclaredNote& note, Progress progress) {
+  return open.going_back && open.going_back->loop != loop && note.has_digest() && note.bytes.length <= open.going_back->length &&
+         open.file.begins_with(note.bytes, progress);
+}
+
+void DeclaredFiles::reach_point(uint64_t loop, Progress progress) {
+  locked("take a declared file back", [&] {
+    Loop& own = loops_[loop];
+    if (!own.restored) return;
+    take_all_back(loop, *own.restored, own.restored->point == DeclaredNotes::Point::kRestore, progress);
+    own.has_reached_point = true;
+    if (own.restored->point != DeclaredNotes::Point::kAfterAStep) return;
+    for (const auto& [name, open] : open_) {
+      if (!open->going_back) continue;
+      open->going_back->is_to_a_save_by_hand = true;
+      if (open->file.sides().has_late_write(open->file.length())) doubts_.add(name, FileDoubt::kWrittenAfterSave);
+    }
+  });
+}
+
+void DeclaredFiles::take_all_back(uint64_t loop, Restored& restored, bool spares_later_saves, Progress progress) {
+  flush_for_going_back();
+  versions_.list_anew();
+  for (auto& [name, note] : restored.files) {
+    if (note.state == NoteState::kAdded) continue;
+    const auto found = open_.find(name);
+    if (found == open_.end()) {
+      const bool is_known = awaited_.contains(name) || closed_.is_restored(name);
+      if (!spares_later_saves || !is_known || note.state != NoteState::kOpen) take_back_closed(name, loop, note, progress);
+    } else if (const OpenPointer open = found->second; note.state == NoteState::kGone || note.state == NoteState::kReplaced) {
+      take_back_removed(open, note);
+    } else if (!spares_later_saves || !has_later_save(*open, loop, note, progress)) {
+      take_back(*open, loop, note, progress);
+    }
+  }
+  for (const OpenPointer& open : open_files()) {
+    if (!restored.files.contains(open->file.name())) take_back_unnoted(*open, loop, restored.files, progress);
+    open->prologues.try_emplace(loop);
+  }
+}
+
+// If no version has the noted bytes, the file keeps what it had, and `note` then says so.
+std::optional<Version> DeclaredFiles::version_for(Open& open, DeclaredNote& note, Progress progress) {
+  const OpenFile& file = open.file;
+  const bool is_plain = note.state == NoteState::kPlain;
+  if (note.bytes.length == 0) return Version{};
+  if (!is_plain)
+    if (std::optional<Version> version = versions_.find(file.sides(), note.bytes, file.identity(), progress))
+      return version;
+  std::optional<Version> older;
+  if (!open.going_back) older = older_bytes_of(file, is_plain ? note.bytes.length : UINT64_MAX, progress);
+  if (!is_plain || !older || older->bytes.length < note.bytes.length) doubts_.add(file.name(), doubt_of_loss(note));
+  note.state = NoteState::kOpen;
+  note.bytes = older ? older->bytes : file.contents()->prefix(file.length(), progress).value_or(Prefix());
+  return older;
+}
+
+void DeclaredFiles::take_back(Open& open, uint64_t loop, DeclaredNote& note, Progress progress) {
+  OpenFile& file = open.file;
+  if (note.evidence == DeclaredNote::Evidence::kBehindBuffer) doubts_.add(file.name(), FileDoubt::kBehindBuffer);
+  if (note.evidence == DeclaredNote::Evidence::kRenamed) doubts_.add(file.name(), FileDoubt::kRenamedWhileOpen);
+  if (file.has_failed() && file.keep_noted_bytes(progress)) versions_.list_anew();
+  if (file.begins_with(note.bytes, progress) && (note.has_digest() || note.bytes.length == 0)) {
+    file.cut_to(note.bytes, progress);
+  } else if (const std::optional<Version> version = version_for(open, note, progress)) {
+    file.refill(*version, file.length(), progress);
+  }
+  open.going_back = {loop, file.length()};
+  open.prologues[loop] = note.prologue;
+  open.doubt.reset();
+  open.must_end_as.reset();
+}
+
+// A process that has rejoined has opened it after that save. Otherwise the checkpoint is from before it was declared.
+void DeclaredFiles::take_back_unnoted(Open& open, uint64_t loop, NotesByName& notes, Progress progress) {
+  OpenFile& file = open.file;
+  if (open.going_back) return;
+  if (open.incarnation != incarnation_) return take_back(open, loop, notes[file.name()], progress);
+  const std::optional<Version> older = older_bytes_of(file, UINT64_MAX, progress);
+  if (!older) return;
+  file.refill(*older, file.length(), progress);
+  open.going_back = {loop, 0};
+  open.doubt = FileDoubt::kUnnoted;
+}
+
+void DeclaredFiles::take_back_closed(const std::string& name, uint64_t loop, const DeclaredNote& note,
+                                     Progress progress) {
+  if (note.state == NoteState::kPlain) return;
+  const ClosedFiles::Record* const closed = closed_.find(name);
+  const bool is_own = note.owner == NoteOwner::kThisRank || (closed && closed->origin == ClosedFiles::Record::Origin::kOpened);
+  if (note.state == NoteState::kOpen || !is_own) {
+    if (note.has_digest()) awaited_[name] = {note, loop};
+    return;
+  }
+  awaited_.erase(name);
+  if (!closed_.take_back(name, note, versions_, progress))
+    doubts_.add(name, note.has_digest() ? doubt_of_loss(note) : FileDoubt::kChanged);
+}
+
+// The set-up has opened it again, but the steps that closed it and then removed or changed it are not repeated.
+void DeclaredFiles::take_back_removed(const OpenPointer& open, const DeclaredNote& note) {
+  OpenFile& file = open->file;
+  file.disconnect();
+  open_.erase(file.name());
+  if (note.state == NoteState::kGone) {
+    file.sides().retire(file.identity().inode);
+  } else {
+    file.sides().give_name_back(file.identity().inode, file.older());
+    doubts_.add(file.name(), FileDoubt::kChanged);
+  }
+  DeclaredNote own = note;
+  own.owner = NoteOwner::kThisRank;
+  closed_.put(file.name(), {own});
+}
+
+void DeclaredFiles::pass_point(uint64_t loop, Progress progress) {
+  locked("take a declared file back", [&] {
+    Loop& own = loops_[loop];
+    added_.after_first_step();
+    if (own.restored && !own.has_reached_point) {
+      flush_for_going_back();
+      versions_.list_anew();
+      for (const auto& [name, note] : own.restored->files) {
+        if (const auto open = open_.find(name); open != open_.end() && note.has_digest())
+          make_up_for_point(*open->second, loop, note, progress);
+        else if (open == open_.end() && note.state != NoteState::kAdded && !closed_.find(name))
+          take_back_closed(name, loop, note, progress);
+      }
+    }
+    own.restored.reset();
+  });
+}
+
+// A file that was open at a save is closed only after that save's point.
+void DeclaredFiles::make_up_for_points(Open& open) {
+  for (auto& [loop, each] : loops_) {
+    if (!each.restored || each.has_reached_point) continue;
+    const auto note = each.restored->files.find(open.file.name());
+    if (note == each.restored->files.end() || note->second.state != NoteState::kOpen) continue;
+    versions_.list_anew();
+    make_up_for_point(open, loop, note->second, kUninterrupted);
+    each.restored->files.erase(note);
+  }
+}
+
+// The point has not come, as when the last step has been saved. What the body has written since the restore is its
+// prologue, which the noted bytes have already, and then what follows the steps.
+void DeclaredFiles::make_up_for_point(Open& open, uint64_t loop, DeclaredNote note, Progress progress) {
+  OpenFile& file = open.file;
+  const bool has_gone_back = open.going_back && open.going_back->loop == loop;
+  if (has_later_save(open, loop, note, progress)) return;
+  const uint64_t base = open.going_back ? open.going_back->length : 0;
+  const uint64_t written = file.length() - std::min(base, file.length());
+  const bool is_known = note.prologue.end != Prologue::kUnknown;
+  const uint64_t repeated = is_known ? note.prologue.end - note.prologue.begin : 0;
+  open.prologues[loop] = note.prologue;
+  if (has_gone_back && (written == 0 || repeated == 0)) return;
+  if (note.evidence == DeclaredNote::Evidence::kBehindBuffer) doubts_.add(file.name(), FileDoubt::kBehindBuffer);
+  const std::optional<Version> version = version_for(open, note, progress);
+  if (!version) return;
+  const bool is_proven = is_known && (has_gone_back || !open.going_back) && file.has_bytes_of(*version, note.prologue, base);
+  if (written != 0 && !is_proven) doubts_.add(file.name(), FileDoubt::kUnplaced);
+  file.refill(*version, base + (is_proven ? repeated : 0), progress);
+  open.going_back = {loop, version->bytes.length};
+}
+
+// The point has passed. Nothing says which of the bytes that the program will now write are there already.
+void DeclaredFiles::resume_late(Open& open) {
+  const std::string& name = open.file.name();
+  const auto awaited = awaited_.extract(name);
+  const ClosedFiles::Record* const closed = closed_.find(name);
+  if (!awaited && !closed_.is_restored(name)) return;
+  DeclaredNote note = awaited ? awaited.mapped().note : closed->note;
+  if (note.state == NoteState::kClosed) open.must_end_as = note.bytes;
+  if (note.state != NoteState::kOpen) return;
+  versions_.list_anew();
+  take_back(open, awaited.mapped().loop, note, kUninterrupted);
+  open.doubt = FileDoubt::kOpenedLate;
+}
+
+// Every member is past the point by now, so a file that none has touched is of a rank that has gone.
+void DeclaredFiles::judge_unopened(uint64_t loop) {
+  for (auto& [name, awaited] : awaited_) {
+    DeclaredNote& note = awaited.note;
+    if (awaited.loop != loop || note.owner != NoteOwner::kThisRankIfNoneOpens) continue;
+    note.owner = NoteOwner::kWhoeverOpens;
+    const FileFacts facts = FileFacts::of(name);
+    if (!facts.is_as(facts_at_restore_[name]) || is_on_another_machine(note.machine)) continue;
+    inherited_.insert(name);
+    if (facts.length == note.bytes.length) continue;
+    doubts_.add(name, facts.length < note.bytes.length ? FileDoubt::kLost : FileDoubt::kOfFormerRank);
+  }
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,90 @@
+// What a checkpoint records of the files that the program has declared. It stands first in a part's notes, as a block of
+// its own. journal/side-files.md has the reasons.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace halyard::checkpoint {
+
+// A file's first bytes: how many, and their CRC.
+struct Prefix {
+  uint64_t length = 0;
+  uint64_t digest = 0;
+
+  bool operator==(const Prefix&) const = default;
+};
+
+// Where in a file lies what a loop's body has written before its first call. A restart writes that again.
+struct Prologue {
+  static constexpr uint64_t kUnknown = UINT64_MAX;
+  uint64_t begin = 0, end = 0;
+};
+
+struct DeclaredNote {
+  enum class State : uint16_t {
+    kOpen,
+    kClosed,
+    kGone,      // closed, and then removed or renamed by the program
+    kReplaced,  // closed, and then changed by it
+    kAdded,     // by halyard_file_add, so it has no digest
+    kPlain,     // not declared at that save, so it has none either
+  };
+  // On another number of ranks, a file belongs to whichever opens it.
+  enum class Owner : uint16_t {
+    kThisRank,
+    kWhoeverOpens,
+    kThisRankIfNoneOpens,
+  };
+  enum class Evidence : uint16_t {
+    kSeen,
+    kNotLookedFor,  // a closed file, which the program may have removed before the save
+    kBehindBuffer,  // an open one, whose bytes end in the middle of a compressor's
+    kRenamed,       // an open one, to which its name no longer leads
+  };
+
+  State state{};
+  Owner owner{};
+  Evidence evidence{};
+  uint16_t is_changed = 0;  // an added file, since the first call of the loop that saves
+  Prefix bytes{};
+  Prologue prologue{};
+  uint64_t machine = 0;    // see local_machine_of
+  uint64_t inode = 0;      // on that machine
+  int64_t written_at = 0;  // in nanoseconds, unless it is open
+
+  bool has_digest() const { return state == State::kOpen || state == State::kClosed; }
+};
+using NotesByName = std::map<std::string, DeclaredNote>;
+
+struct DeclaredNotes {
+  // Where the restored program stands just as it stood at the save.
+  enum class Point : uint32_t {
+    kRestore,        // the object had had no step call
+    kStepCall,       // which made the save
+    kAfterAStep,     // the save was by hand, for the next step; so it is that step's call, if nothing came between
+    kWithinTheStep,  // by hand, for the step that had just been told; so it is that call, if the program repeats it
+  };
+
+  Point point{};
+  // Of all that the lists name.
+  DeclaredNote::Owner owner_of_listed{};
+  DeclaredNote::Evidence evidence_of_listed{};
+  NotesByName files;
+  std::map<std::string, Prefix> lists;  // side files that have the notes of older closed files
+
+  bool is_empty() const { return files.empty() && lists.empty(); }
+  // Its size does not depend on the digests.
+  Bytes encode() const;
+  // From the whole of a part's notes, which may be from before this block was apart from the rest.
+  static DeclaredNotes decode(ByteView notes);
+};
+
+// What follows that block.
+ByteView after_declared_notes(ByteView notes);
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,182 @@
+#include "checkpoint/files/declared/side_files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <random>
+
+#include "base/digest.h"
+#include "base/file_names.h"
+#include "checkpoint/files/descriptor_facts.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kSideMark = ".kept-";
+constexpr const char* kMovedMark = "-moved";
+constexpr size_t kLongestBase = 160;  // so that a side file's name has fewer than 255 bytes
+constexpr int kMostLinksToFollow = 40;
+
+bool takes_no_new_file(const std::string& folder) {
+  return faccessat(AT_FDCWD, folder.c_str(), W_OK, AT_EACCESS) != 0 && (errno == EACCES || errno == EPERM);
+}
+
+// If its own folder takes no new file, they lie in the one where the process began, or else among temporary files.
+std::string stem_of(const std::string& name) {
+  const size_t cut = name.rfind('/') + 1;
+  const std::string base = name.substr(cut);
+  const bool is_apart = takes_no_new_file(folder_of_name(name));
+  if (!is_apart && base.size() <= kLongestBase) return fmt::format("{}.{}{}", name.substr(0, cut), base, kSideMark);
+  std::string folder = is_apart ? "" : name.substr(0, cut);
+  if (is_apart && takes_no_new_file(path_of_file("."))) folder = fs::temp_directory_path() / "";
+  return fmt::format("{}.{:016x}{}", folder, digest(std::as_bytes(std::span(name))), kSideMark);
+}
+
+bool make_mark(const std::string& name) {
+  const Fd made(open(path_of_file(name).c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  return static_cast<bool>(made);
+}
+
+}  // namespace
+
+std::string name_of_declared_file(const std::string& path) {
+  fs::path followed = fs::absolute(path);
+  std::error_code error;
+  for (int links = 0; links < kMostLinksToFollow && !exists(followed, error) && is_symlink(followed, error); ++links)
+    followed = followed.parent_path() / read_symlink(followed);
+  return name_of_file(followed);
+}
+
+void remove_side_file(const std::string& name) { unlink(path_of_file(name).c_str()); }
+
+SideFiles::SideFiles(std::string name) : name_(std::move(name)), stem_(stem_of(name_)) {}
+
+std::string SideFiles::new_name(std::string_view kind) const {
+  std::random_device device;
+  return fmt::format("{}{}-{:08x}{:08x}", stem_, kind, device(), device());
+}
+
+std::string SideFiles::link_name(uint64_t inode) const { return fmt::format("{}{}", stem_, inode); }
+
+SideFiles::Emptied SideFiles::make_empty(Progress progress) const {
+  // As fopen does, it fails for a file that may not be written.
+  Fd old(open(path_of_file(name_).c_str(), O_RDWR | O_CLOEXEC | kFlagsOfOwnFile));
+  if (!old && errno != ENOENT) or_throw(-1);
+  if (!old) return {make_file_like(name_, {}), ""};
+  const FileFacts facts = FileFacts::of(old);
+  const uint64_t own_names = is_linked(facts.inode) ? 2 : 1;
+  const std::optional<std::string> side = facts.links > own_names ? std::nullopt : move_aside(facts);
+  if (!side) return empty_in_place(std::move(old), progress);
+  try {
+    return {make_file_like(name_, facts), *side};
+  } catch (const std::system_error& error) {
+    if (error.code().value() != EEXIST) rename(path_of_file(*side).c_str(), path_of_file(name_).c_str());
+    throw;
+  }
+}
+
+SideFiles::Emptied SideFiles::empty_in_place(Fd file, Progress progress) const {
+  std::string older = FileFacts::of(file).length == 0 ? "" : copy_aside(file, progress);
+  or_throw(ftruncate(file.get(), 0));
+  return {std::move(file), std::move(older)};
+}
+
+// `source` may be the file itself, which may be emptied in place.
+FileFacts SideFiles::replace_by(const Fd& source, uint64_t length, Progress progress) const {
+  const FileFacts like = FileFacts::of(source);
+  const Emptied emptied = FileFacts::of(name_).exists() ? make_empty(progress) : Emptied{make_file_like(name_, like), ""};
+  const Fd copy = like.is_same_file(FileFacts::of(emptied.file)) ? open_to_read(emptied.older) : Fd();
+  append_range(emptied.file, copy ? copy : source, 0, length, progress);
+  sync_data(emptied.file);
+  sync_folder(folder_of_name(name_));
+  return FileFacts::of(emptied.file);
+}
+
+void SideFiles::retire(uint64_t inode) const {
+  if (FileFacts::of(name_).inode != inode) return;
+  or_throw(rename(path_of_file(name_).c_str(), path_of_file(new_name("copy")).c_str()));
+  sync_folder(folder_of_name(name_));
+}
+
+// A folder that has been copied may have another file under the name for this inode.
+std::optional<std::string> SideFiles::move_aside(const FileFacts& present) const {
+  std::string side = link_name(present.inode) + kMovedMark;
+  if (FileFacts::of(side).exists()) side = new_name("copy");
+  if (rename(path_of_file(name_).c_str(), path_of_file(side).c_str()) != 0) return std::nullopt;
+  unlink(present.inode);
+  return side;
+}
+
+std::string SideFiles::copy_aside(const Fd& file, Progress progress) const {
+  const FileFacts facts = FileFacts::of(file);
+  const std::string side = new_name("copy");
+  const Fd copy = make_file_like(side, facts);
+  try {
+    append_range(copy, file, 0, facts.length, progress);
+    sync_data(copy);
+    sync_folder(folder_of_name(side));
+  } catch (...) {
+    remove_side_file(side);
+    throw;
+  }
+  return side;
+}
+
+void SideFiles::link(uint64_t inode) const {
+  if (FileFacts::of(name_).inode != inode) return;
+  [[maybe_unused]] const int result = ::link(path_of_file(name_).c_str(), path_of_file(link_name(inode)).c_str());
+}
+
+bool SideFiles::is_linked(uint64_t inode) const { return FileFacts::of(link_name(inode)).inode == inode; }
+
+void SideFiles::unlink(uint64_t inode) const {
+  if (is_linked(inode)) remove_side_file(link_name(inode));
+}
+
+void SideFiles::take_name_again(uint64_t inode) const {
+  if (const std::string side = link_name(inode) + kMovedMark; FileFacts::of(side).inode == inode) move_back(side);
+}
+
+// A file that was emptied in place has other names, which a rename would cut off.
+void SideFiles::give_name_back(uint64_t inode, const std::string& older) const {
+  if (older.ends_with(kMovedMark) && FileFacts::of(older).exists() && FileFacts::of(name_).inode == inode)
+    move_back(older);
+}
+
+void SideFiles::move_back(const std::string& side) const {
+  if (const FileFacts present = FileFacts::of(name_); present.exists()) move_aside(present);
+  or_throw(rename(path_of_file(side).c_str(), path_of_file(name_).c_str()));
+  sync_folder(folder_of_name(name_));
+}
+
+bool SideFiles::claim(uint64_t key) const { return make_mark(fmt::format("{}by-{:016x}", stem_, key)) || errno != EEXIST; }
+
+void SideFiles::release(uint64_t key) const { remove_side_file(fmt::format("{}by-{:016x}", stem_, key)); }
+
+void SideFiles::mark_late_write(uint64_t length) const { make_mark(fmt::format("{}late-{}", stem_, length)); }
+
+bool SideFiles::has_late_write(uint64_t length) const {
+  return FileFacts::of(fmt::format("{}late-{}", stem_, length)).exists();
+}
+
+std::vector<std::string> SideListing::all_of(const SideFiles& sides) {
+  const std::string& stem = sides.stem();
+  const std::string folder = stem.substr(0, stem.rfind('/') + 1);
+  const auto [known, is_new] = by_folder_.try_emplace(folder);
+  std::set<std::string>& names = known->second;
+  std::error_code error;
+  if (is_new)
+    for (fs::directory_iterator each(path_of_file(folder), error); each != fs::directory_iterator();
+         each.increment(error))
+      if (const std::string name = each->path().filename(); name.starts_with('.')) names.insert(folder + name);
+  std::vector<std::string> found;
+  for (auto each = names.lower_bound(stem); each != names.end() && each->starts_with(stem); ++each)
+    if (each->find('.', stem.size()) == std::string::npos) found.push_back(*each);  // else it is of a longer name
+  return found;
+}
+
+}  // namespace halyard::checkpoint
