@@ -82,25 +82,18 @@ contains
     integer :: status
     inquire (unit, access=access, form=form)
     if (form == 'FOR') then  ! ends any open line, beyond the noted bytes
-      call move_unit(unit, offset, access//form)
+      call seek_descriptor(unit, offset)
       write (unit, '()', iostat=status)
       flush (unit, iostat=status)
     end if
-    call move_unit(unit, offset, access//form)
+    call seek_descriptor(unit, offset)
     endfile (unit, iostat=status)
     if (access == 'SEQ') backspace (unit, iostat=status)
+    ! A stream counts its position apart from its offset. A text's is set by a read, since a write would begin a line.
+    if (access//form == 'STRFOR') read (unit, '()', advance='no', pos=offset + 1, iostat=status)
+    if (access//form == 'STRUNF') write (unit, pos=offset + 1, iostat=status)
+    call seek_descriptor(unit, offset)
     if (form /= 'FOR') return
     if (c_is_line_open(descriptor_of(unit), offset)) write (unit, '(a)', advance='no', iostat=status) ''
-  end subroutine
-
-  ! A stream counts its position apart from its offset. A text's is set by a read, since a write would begin a line.
-  subroutine move_unit(unit, offset, kind)
-    integer(c_int), intent(in) :: unit
-    integer(c_int64_t), intent(in) :: offset
-    character(*), intent(in) :: kind
-    integer :: status
-    if (kind == 'STRFOR') read (unit, '()', advance='no', pos=offset + 1, iostat=status)
-    if (kind == 'STRUNF') write (unit, pos=offset + 1, iostat=status)
-    call seek_descriptor(unit, offset)
   end subroutine
 end module

@@ -93,7 +93,8 @@ uint64_t Checkpoint::restore(Use use) try {
 // state too, unless a loop around this one takes it back.
 bool Checkpoint::is_start_made_again() const {
   if (session_.agent().settings().will_rejoin || options_.interval_steps != 0) return false;
-  return memory_.has_repeatable_start() && (options_.place.names != 0 || !OutputFiles::of_process().declared().is_any_open());
+  return memory_.has_repeatable_start() &&
+         (options_.place.names != 0 || !OutputFiles::of_process().declared().is_any_open());
 }
 
 // Collective.

@@ -31,7 +31,8 @@ RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes&
 
 void RecutVote::note_growth_from_one(const archive::NotesOfParts& notes) {
   for (const auto& [member, bytes] : notes)
-    follows_lone_writer_ |= !FileNotes::decode(bytes).value_or(FileNotes()).files.empty() || !DeclaredNotes::decode(bytes).is_empty();
+    follows_lone_writer_ |=
+        !FileNotes::decode(bytes).value_or(FileNotes()).files.empty() || !DeclaredNotes::decode(bytes).is_empty();
 }
 
 void RecutVote::judge_growth(const Words& all, bool is_new_work) {

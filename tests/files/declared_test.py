@@ -77,21 +77,21 @@ class OneLoop(FilesTest):
         (self.folder / "report").write_text("an earlier job's\n" * 9)
         self.assert_right(self.job("9"), numbers(12))
 
-    def test_any_other_reader_of_an_earlier_runs_bytes_puts_it_in_doubt(self) -> None:
-        for reader in "WRITES or open('settings').read()", "WRITES and os.system('cat settings >/dev/null')":
+    def test_no_other_reader_gets_an_earlier_runs_bytes(self) -> None:
+        for reader in "WRITES or say(open('settings').read().strip())", "WRITES and os.system('cat settings')":
             with self.subTest(reader):
                 self.program(f"""
                     with declared("settings") as file:
                         print("new", file=file)
                     halyard.world.barrier(), ({reader}), halyard.world.barrier()
                     loop(saving(), reach)""")
-                (self.folder / "settings").write_text("old\n")
-                self.assert_in_doubt(self.job(), "the file 'settings' was read while it still had an earlier run's bytes")
-                self.assert_right(self.job("8"), "new\n", "settings")
+                (self.folder / "settings").write_text("old and longer\n")
+                self.assertEqual([line for line in self.lines(self.job("8")) if not line.startswith("from")], ["new"] * 2)
+                self.assertEqual(self.text("settings"), "new\n")
 
-    def test_so_does_a_reader_that_follows_it(self) -> None:
-        self.program(ONE_LOOP.replace("loop(", "reader = WRITES and open('report')\nloop("))
-        self.assert_in_doubt(self.job("8"), "the file 'report' was read while")
+    def test_a_reader_that_stays_open_follows_it(self) -> None:
+        self.program(ONE_LOOP.replace("loop(", "reader = WRITES and open('report')\nloop(") + "file.flush(); WRITES and say(repr(reader.read()))")
+        self.assertEqual(self.lines(self.job("8"))[-1], repr(WHOLE))
 
     def test_saves_by_hand(self) -> None:
         self.program("""
@@ -179,11 +179,11 @@ class SeveralLoops(FilesTest):
 
     def test_and_saves_them(self) -> None:
         self.finished_loop("halyard.incarnation()", True)
-        self.assert_right(self.job("8 9"), numbers(10).replace("\n", " 0\n") + "10 1\n11 1\n" + numbers(12))
+        self.assert_right(self.job("8 9"), numbers(12).replace("\n", " 0\n") + numbers(12))
 
-    def test_if_that_output_has_another_length_the_file_is_named(self) -> None:
+    def test_even_if_that_output_has_another_length(self) -> None:
         self.finished_loop("'+' * halyard.incarnation()", True)
-        self.assert_in_doubt(self.job("8"), "the file 'report' got output of another length")
+        self.assert_right(self.job("8"), numbers(12).replace("\n", " \n") + numbers(12))
 
     def test_an_error_between_two_loops_costs_the_second_no_saved_output(self) -> None:
         self.program("""
@@ -222,10 +222,12 @@ class OtherJobs(FilesTest):
         self.killed_at(8)
         right = self.text()
         for wrong, words in (right[:12], "has only 12"), (right.replace("3", "x"), "has others in their place"):
+            self.remove_side_files()
             (self.folder / "report").write_text(wrong)
             status, _, errors = self.outcome(self.job(DIRECTORY="saved"))
             self.assertRegex(errors, f"wrote 18 bytes to the file 'report', which now {words}; .*HALYARD_IGNORE_FILES=report")
             self.assertEqual((status, self.text(), errors.count("restarting")), (1, wrong, 0))
+        self.remove_side_files()
         (self.folder / "report").write_text("")
         self.assert_right(self.job(DIRECTORY="saved", HALYARD_IGNORE_FILES="report"), "heading\n" + numbers(12)[10:])
 
@@ -363,6 +365,7 @@ class Disks(FilesTest):
         self.program(ONE_LOOP)
         self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
         (self.folder / "report").rename(self.folder / "on the first machine")
+        self.remove_side_files()
         (self.folder / "report").write_text(numbers(20, "old "))
         script = f"hostname spare && exec {PYTHON} main.py"
         job = self.start("--uts", "sh", "-c", script, program="unshare", DIRECTORY="saved")

@@ -1,5 +1,6 @@
 """What the tests of Python programs' files share."""
 import textwrap
+from pathlib import Path
 
 from harness import Job
 from scripts import Test
@@ -41,9 +42,17 @@ class FilesTest(Test):
     def text(self, name: str = "report") -> str:
         return (self.folder / name).read_text()
 
+    def side_files(self) -> list[Path]:
+        return sorted(self.folder.rglob(".*.kept-*"))
+
+    def remove_side_files(self) -> None:
+        for side_file in self.side_files():
+            side_file.unlink()
+
     def assert_right(self, job: Job, expected: str, name: str = "report") -> None:
         self.lines(job)
         self.assertEqual(self.text(name), expected)
+        self.assertEqual(self.side_files(), [])
 
     def assert_in_doubt(self, job: Job, pattern: str) -> list[str]:
         status, lines, errors = self.outcome(job)

@@ -70,13 +70,15 @@ std::string_view what_and_cure(FileDoubt doubt) {
              "total "
              "in the checkpoint, and only write it to the file";
     case kOpenedLate:
-      return "is opened in the middle of the work that writes it, so a restart cannot tell which of its lines are there "
+      return "is opened in the middle of the work that writes it, so a restart cannot tell which of its lines are "
+             "there "
              "already; open it before the loop's first step call, or before the restore if there are no step calls";
     case kBehindBuffer:
       return "is written through a compressor, which cannot go back to a checkpoint; compress it once it is closed, or "
              "close the compressor before each checkpoint call";
     case kWrittenAfterSave:
-      return "is written between a save by hand and the next step call, which a restart does not repeat; write a step's "
+      return "is written between a save by hand and the next step call, which a restart does not repeat; write a "
+             "step's "
              "output before its save";
     case kRenamedWhileOpen:
       return "had been renamed or removed at the checkpoint, while it was still open; close it first";

@@ -21,8 +21,9 @@ void merge_notes(const std::map<std::string, FileNote>& from, std::map<std::stri
 }  // namespace
 
 bool LoopFiles::names_any(const archive::NotesOfParts& saved) {
-  return DeclaredLoop::names_any(saved) || std::ranges::any_of(
-      saved, [](const auto& each) { return !FileNotes::decode(each.second).value_or(FileNotes()).files.empty(); });
+  return DeclaredLoop::names_any(saved) || std::ranges::any_of(saved, [](const auto& each) {
+           return !FileNotes::decode(each.second).value_or(FileNotes()).files.empty();
+         });
 }
 
 void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job) {
@@ -86,7 +87,9 @@ void LoopFiles::on_call(uint64_t step, bool is_step, bool saves) {
   files_.at_each_call(phase_ == Phase::kGoneOn);
 }
 
-void LoopFiles::begin_save() { save_ = files_.begin_save(session_.agent(), session_.identity(), [&] { return declared_.begin_save(); }); }
+void LoopFiles::begin_save() {
+  save_ = files_.begin_save(session_.agent(), session_.identity(), [&] { return declared_.begin_save(); });
+}
 
 void LoopFiles::finish() {
   const OwnWork work(session_);

@@ -63,10 +63,9 @@ void OutputFiles::open(Agent& agent, const std::string& path, int descriptor, Fi
 
 void OutputFiles::close(Agent* agent, int descriptor) {
   const std::lock_guard lock(mutex_);
-  const bool is_abandoned = agent && agent->bootstrap().launch().restarts && is_incarnation_over(*agent);
-  const std::optional<Error> error = error_of([&] { declared_.close(descriptor, is_abandoned); });
+  // If it throws, the program may well fail, and a restart then mends the file. So that doubt waits.
+  declared_.close(descriptor, agent && agent->bootstrap().launch().restarts && is_incarnation_over(*agent));
   if (has_gone_on_ && exit_watcher_ == getpid()) announce(agent);
-  if (error) throw Error(*error);
 }
 
 void OutputFiles::add(Agent& agent, const std::string& path, std::function<int()> flush) {
@@ -152,7 +151,8 @@ void OutputFiles::on_opening(const Opening& opening, const std::string& path) {
   const std::string name = name_of_resolved_file(path);
   const bool is_guess = opening.how == kArgument || opening.how == kNearby;
   if (!is_guess && opening.has_no_old_bytes() && emptied_.size() < kMostFirstOpenings) emptied_.insert(name);
-  if (!is_guess && opening.has_no_old_bytes() && emptied_in_.size() < kMostFirstOpenings) emptied_in_[name] = world_incarnation;
+  if (!is_guess && opening.has_no_old_bytes() && emptied_in_.size() < kMostFirstOpenings)
+    emptied_in_[name] = world_incarnation;
   struct stat facts {};
   facts.st_dev = opening.device, facts.st_ino = opening.inode;
   if (restores_ == 0 || !is_undeclared(name) || is_no_output(path) || is_inherited(facts)) return;
@@ -332,7 +332,8 @@ std::vector<SeenFile> OutputFiles::flush_undeclared(Loop* loop) {
       files.push_back(std::move(childs));
   }
   std::erase_if(files, [&](const SeenFile& file) { return doubts_.is_ignored(file.name); });
-  std::erase_if(files, [&](const SeenFile& file) { return file.name != kNameOfStandardOutput && declared_.covers(file.name); });
+  std::erase_if(
+      files, [&](const SeenFile& file) { return file.name != kNameOfStandardOutput && declared_.covers(file.name); });
   for (SeenFile& file : files)
     if (declared_.covers(file.name)) file.note.kind = FileNote::Kind::kFlushed, file.is_only_synced = true;
   const bool is_first_call = loop && !loop->files;

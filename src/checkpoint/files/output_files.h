@@ -36,7 +36,7 @@ class OutputFiles {
 
   // What one restore has found.
   struct Found {
-    std::optional<FileNotes> notes;     
+    std::optional<FileNotes> notes;
     std::map<std::string, FileNote> own;  // those that this member answers for
     // Of those that steps have written whole: the missing or empty ones, and which of them some member's set-up has
     // left so.
@@ -120,9 +120,9 @@ class OutputFiles {
   int64_t set_up_began_at_ = INT64_MAX;               // if the former ranks had ended by then
   uint32_t first_incarnation_ = 0, incarnation_ = 0;  // of any loop, and of the latest
   bool has_stepped_ = false;
-  bool awaits_openings_ = false;  // from going back until the steps have been saved again
+  bool awaits_openings_ = false;                   // from going back until the steps have been saved again
   std::map<std::string, Incarnation> emptied_in_;  // when each was last emptied
-  std::map<std::string, FileNote> restored_;  // until the steps have gone on
+  std::map<std::string, FileNote> restored_;       // until the steps have gone on
   std::map<uint64_t, Loop> loops_;
   std::set<std::string> warned_of_;
   uint64_t restores_ = 0;

@@ -19,7 +19,8 @@ bool is_written_by_place(const DeclaredNote& note) {
 
 // A further write may then get the same date.
 bool is_freshly_written(const FileFacts& facts) {
-  return std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(facts.written_at) < kFileTimeTick;
+  return std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(facts.written_at) <
+         kFileTimeTick;
 }
 
 // HDF5 locks a file against all others. A paused rank would keep that lock, and so keep its successor out.
@@ -90,7 +91,8 @@ int AddedFiles::flush_all() {
 
 // A new job may have been given a copy of the folder, which is no older than the file was.
 bool AddedFiles::is_elsewhere(const DeclaredNote& note, const FileFacts& facts) const {
-  const bool may_be_a_copy = !is_of_this_job_ && facts.length >= note.bytes.length && facts.written_at >= note.written_at;
+  const bool may_be_a_copy =
+      !is_of_this_job_ && facts.length >= note.bytes.length && facts.written_at >= note.written_at;
   return is_on_another_machine(note.machine) && facts.inode != note.inode && !may_be_a_copy;
 }
 
@@ -138,7 +140,8 @@ void AddedFiles::at_first_call(uint64_t loop) {
       require_length(name, note->second);
       judge(name, note->second);
     }
-    if ((note == restored_.end() || note->second.is_changed == 0) && !is_freshly_written(facts)) unchanged[name] = facts;
+    if ((note == restored_.end() || note->second.is_changed == 0) && !is_freshly_written(facts))
+      unchanged[name] = facts;
   }
 }
 

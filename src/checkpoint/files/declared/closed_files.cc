@@ -57,7 +57,9 @@ void ClosedFiles::start_list_anew() {
 
 void ClosedFiles::list_unlisted() try {
   if (!list_) {
-    const auto is_there = [&](const std::string& name) { return records_.at(name).note.state == DeclaredNote::State::kClosed; };
+    const auto is_there = [&](const std::string& name) {
+      return records_.at(name).note.state == DeclaredNote::State::kClosed;
+    };
     const auto beside = std::ranges::find_if(unlisted_, is_there);
     list_name_ = SideFiles(beside != unlisted_.end() ? *beside : kHomeOfStrayList).new_name("list");
     list_ = std::make_shared<SyncedFile>(make_file_like(list_name_, {}), folder_of_name(list_name_));

@@ -1,6 +1,6 @@
-// The declared files that have been closed. A save notes the latest by themselves, and the rest by the length and digest
-// of a *list*: a side file to which their notes are appended. So no save is dearer than the one before.
-// Its functions throw std::system_error if the system refuses.
+// The declared files that have been closed. A save notes the latest by themselves, and the rest by the length and
+// digest of a *list*: a side file to which their notes are appended. So no save is dearer than the one before. Its
+// functions throw std::system_error if the system refuses.
 #pragma once
 
 #include <set>

@@ -78,7 +78,10 @@ void DeclaredFiles::open(Agent& agent, const std::string& path, int descriptor, 
   locked(fmt::format("open '{}'", path).c_str(), [&] {
     process_ = getpid();
     is_only_rank_ = agent.size() == 1;
-    if (const OpenPointer released = open_file_of(descriptor)) close_file(released);  // by Fortran's plain CLOSE
+    if (const OpenPointer released = open_file_of(descriptor)) {  // by Fortran's plain CLOSE
+      released->file.let_go();
+      close_released_files();
+    }
     const std::string name = name_of_output(path);
     if (!is_regular_output(path)) {
       const Fd stream(or_throw(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC)));
@@ -138,9 +141,15 @@ void DeclaredFiles::close_file(const OpenPointer& open) {
                             .older = file.older()});
 }
 
+// The program's call has returned long ago, so a failure is only a doubt.
 void DeclaredFiles::close_released_files() {
-  for (const OpenPointer& open : open_files())
-    if (!open->file.is_held_by_program()) close_file(open);
+  for (const OpenPointer& open : open_files()) {
+    try {
+      if (!open->file.is_held_by_program()) close_file(open);
+    } catch (const std::system_error&) {
+      doubts_.add(open->file.name(), FileDoubt::kUnwritten);
+    }
+  }
 }
 
 // No later save would fail for it, so a failure is a doubt too.
@@ -215,7 +224,8 @@ void DeclaredFiles::warn_of_own_disk(Agent& agent, const std::string& name) {
 void DeclaredFiles::put_back() {
   locked("put a declared file back", [&] {
     has_put_back_ = true;
-    for (const auto& [name, open] : open_) open->file.sides().give_name_back(open->file.identity().inode, open->file.older());
+    for (const auto& [name, open] : open_)
+      open->file.sides().give_name_back(open->file.identity().inode, open->file.older());
     for (const auto& [name, closed] : closed_.all())
       if (!closed.older.empty()) SideFiles(name).give_name_back(closed.note.inode, closed.older);
   });
@@ -324,7 +334,8 @@ void DeclaredFiles::look_for_late_writes(uint64_t loop) {
     for (const auto& [name, length] : std::exchange(loops_[loop].lengths_at_save, {})) {
       const auto found = open_.find(name);
       const ClosedFiles::Record* const closed = closed_.find(name);
-      if (found != open_.end() ? found->second->file.length() == length : !closed || closed->note.bytes.length == length)
+      if (found != open_.end() ? found->second->file.length() == length
+                               : !closed || closed->note.bytes.length == length)
         continue;
       SideFiles(name).mark_late_write(length);
       if (found != open_.end() && found->second->going_back && found->second->going_back->is_to_a_save_by_hand)
@@ -370,7 +381,8 @@ void DeclaredFiles::finalize() {
     throw_if_failed(added_.sync_all());
     // Those that still have their names need no second one, since no restart follows.
     for (const auto& [name, open] : open_)
-      if (FileFacts::of(name).is_same_file(open->file.identity())) open->file.sides().unlink(open->file.identity().inode);
+      if (FileFacts::of(name).is_same_file(open->file.identity()))
+        open->file.sides().unlink(open->file.identity().inode);
     for (const auto& [name, closed] : closed_.all())
       if (FileFacts::of(name).inode == closed.note.inode) SideFiles(name).unlink(closed.note.inode);
   });

@@ -51,7 +51,8 @@ void DeclaredLoop::share_after_recut(Agreement& agreement) {
     if (const DeclaredNotes others = DeclaredNotes::decode(ByteView(all).subspan(at, room)); !others.is_empty())
       merge_declared_notes(others, notes);
   notes.owner_of_listed = kWhoeverOpens;
-  for (auto& [name, note] : notes.files) note.owner = group.members().self() == 0 ? kThisRankIfNoneOpens : kWhoeverOpens;
+  for (auto& [name, note] : notes.files)
+    note.owner = group.members().self() == 0 ? kThisRankIfNoneOpens : kWhoeverOpens;
 }
 
 void DeclaredLoop::restore(uint64_t step) {

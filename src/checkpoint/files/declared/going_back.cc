@@ -75,7 +75,8 @@ void DeclaredFiles::restore(uint64_t loop, Restored restored, Progress progress)
     for (const OpenPointer& open : open_files()) {
       const auto note = restored.files.find(open->file.name());
       if (note == restored.files.end() || note->second.state != NoteState::kOpen) continue;
-      if (is_repeated || !has_later_save(*open, loop, note->second, progress)) take_back(*open, loop, note->second, progress);
+      if (is_repeated || !has_later_save(*open, loop, note->second, progress))
+        take_back(*open, loop, note->second, progress);
     }
     own.restored = std::move(restored);
   });
@@ -90,8 +91,8 @@ void DeclaredFiles::flush_for_going_back() {
 
 // Of two objects that are restored with no step between, the later save wins.
 bool DeclaredFiles::has_later_save(Open& open, uint64_t loop, const DeclaredNote& note, Progress progress) {
-  return open.going_back && open.going_back->loop != loop && note.has_digest() && note.bytes.length <= open.going_back->length &&
-         open.file.begins_with(note.bytes, progress);
+  return open.going_back && open.going_back->loop != loop && note.has_digest() &&
+         note.bytes.length <= open.going_back->length && open.file.begins_with(note.bytes, progress);
 }
 
 void DeclaredFiles::reach_point(uint64_t loop, Progress progress) {
@@ -117,8 +118,10 @@ void DeclaredFiles::take_all_back(uint64_t loop, Restored& restored, bool spares
     const auto found = open_.find(name);
     if (found == open_.end()) {
       const bool is_known = awaited_.contains(name) || closed_.is_restored(name);
-      if (!spares_later_saves || !is_known || note.state != NoteState::kOpen) take_back_closed(name, loop, note, progress);
-    } else if (const OpenPointer open = found->second; note.state == NoteState::kGone || note.state == NoteState::kReplaced) {
+      if (!spares_later_saves || !is_known || note.state != NoteState::kOpen)
+        take_back_closed(name, loop, note, progress);
+    } else if (const OpenPointer open = found->second;
+               note.state == NoteState::kGone || note.state == NoteState::kReplaced) {
       take_back_removed(open, note);
     } else if (!spares_later_saves || !has_later_save(*open, loop, note, progress)) {
       take_back(*open, loop, note, progress);
@@ -178,7 +181,8 @@ void DeclaredFiles::take_back_closed(const std::string& name, uint64_t loop, con
                                      Progress progress) {
   if (note.state == NoteState::kPlain) return;
   const ClosedFiles::Record* const closed = closed_.find(name);
-  const bool is_own = note.owner == NoteOwner::kThisRank || (closed && closed->origin == ClosedFiles::Record::Origin::kOpened);
+  const bool is_own =
+      note.owner == NoteOwner::kThisRank || (closed && closed->origin == ClosedFiles::Record::Origin::kOpened);
   if (note.state == NoteState::kOpen || !is_own) {
     if (note.has_digest()) awaited_[name] = {note, loop};
     return;
@@ -249,7 +253,8 @@ void DeclaredFiles::make_up_for_point(Open& open, uint64_t loop, DeclaredNote no
   if (note.evidence == DeclaredNote::Evidence::kBehindBuffer) doubts_.add(file.name(), FileDoubt::kBehindBuffer);
   const std::optional<Version> version = version_for(open, note, progress);
   if (!version) return;
-  const bool is_proven = is_known && (has_gone_back || !open.going_back) && file.has_bytes_of(*version, note.prologue, base);
+  const bool is_proven =
+      is_known && (has_gone_back || !open.going_back) && file.has_bytes_of(*version, note.prologue, base);
   if (written != 0 && !is_proven) doubts_.add(file.name(), FileDoubt::kUnplaced);
   file.refill(*version, base + (is_proven ? repeated : 0), progress);
   open.going_back = {loop, version->bytes.length};

@@ -1,5 +1,5 @@
-// What a checkpoint records of the files that the program has declared. It stands first in a part's notes, as a block of
-// its own. journal/side-files.md has the reasons.
+// What a checkpoint records of the files that the program has declared. It stands first in a part's notes, as a block
+// of its own. journal/side-files.md has the reasons.
 #pragma once
 
 #include <cstdint>

@@ -88,7 +88,8 @@ SideFiles::Emptied SideFiles::empty_in_place(Fd file, Progress progress) const {
 // `source` may be the file itself, which may be emptied in place.
 FileFacts SideFiles::replace_by(const Fd& source, uint64_t length, Progress progress) const {
   const FileFacts like = FileFacts::of(source);
-  const Emptied emptied = FileFacts::of(name_).exists() ? make_empty(progress) : Emptied{make_file_like(name_, like), ""};
+  const Emptied emptied =
+      FileFacts::of(name_).exists() ? make_empty(progress) : Emptied{make_file_like(name_, like), ""};
   const Fd copy = like.is_same_file(FileFacts::of(emptied.file)) ? open_to_read(emptied.older) : Fd();
   append_range(emptied.file, copy ? copy : source, 0, length, progress);
   sync_data(emptied.file);
@@ -153,7 +154,9 @@ void SideFiles::move_back(const std::string& side) const {
   sync_folder(folder_of_name(name_));
 }
 
-bool SideFiles::claim(uint64_t key) const { return make_mark(fmt::format("{}by-{:016x}", stem_, key)) || errno != EEXIST; }
+bool SideFiles::claim(uint64_t key) const {
+  return make_mark(fmt::format("{}by-{:016x}", stem_, key)) || errno != EEXIST;
+}
 
 void SideFiles::release(uint64_t key) const { remove_side_file(fmt::format("{}by-{:016x}", stem_, key)); }
 
