@@ -25,16 +25,16 @@ enum { HALYARD_EXIT_FILE_IN_DOUBT = 65 };
  * that has made the checkpoint call. */
 typedef int (*halyard_flush_function)(void* argument);
 
-/* Opens a file that one rank writes from start to end. It is fopen(path, "w"), but a restart keeps what the saved steps
- * have written, and goes on from there. Open it once, in the set-up or inside a loop, and close it with fclose. The
- * stream cannot seek, and has no descriptor.
+/* Opens a file that one rank writes from start to end. It is fopen(path, "w"), but when a restart comes to the call
+ * that has saved, the file gets the bytes that it had then. Open it once, before the first step that writes it, and
+ * close it with fclose. The stream cannot seek, and has no descriptor.
  *
- * What the set-up writes again after a restart is dropped, so a heading may have a date in it. Until the job ends, an
- * earlier run's lines may still follow the new ones, and new lines may not show before the next save. The rank that
- * writes the file may read it back at any time. A restore reads the whole file, and so does closing it.
+ * What the set-up writes again after a restart is dropped, so a heading may have a date in it. What the file held
+ * before waits in a hidden side file, until a job ends well. A restore reads and copies the whole file, and closing
+ * reads and syncs it. After a failed write, every save and fclose fail, until the file has gone back.
  *
- * If the file no longer has the bytes that a checkpoint has noted, the restore fails with HALYARD_MISMATCH and changes
- * nothing. So does this call, if it comes after the restore. */
+ * If neither it nor a side file has the bytes that a checkpoint has noted, the restore fails with HALYARD_MISMATCH, and
+ * the file gets back what it held. */
 HALYARD_API halyard_status halyard_file_open(const char* path, FILE** stream);
 /* The same for a program that calls write, perhaps from a buffer of its own. `flush` may be NULL. The library moves the
  * descriptor, so the program must not. Flush before closing. */
@@ -44,8 +44,9 @@ HALYARD_API halyard_status halyard_file_close_descriptor(int descriptor);
 
 /* Declares a file that the program opens itself, and in which each step writes at a place of its own, as with pwrite,
  * MPI-IO or HDF5. Several ranks may share it. Each save calls `flush`, unless that is NULL, and syncs the file. A
- * restore leaves its bytes alone, so the repeated steps write them again, and only step 0 may empty it. A file that has
- * become shorter is refused with HALYARD_MISMATCH.
+ * restore leaves its bytes alone, so the repeated steps write them again, and a restart must not empty it. A file that
+ * has become shorter is refused with HALYARD_MISMATCH. After a failed sync, every save fails until the next restore.
+ * HDF5's lock on the file is dropped, or a paused rank would keep its successor out.
  *
  * With the path of a pipe, or "/dev/stdout", it only has `flush` called. */
 HALYARD_API halyard_status halyard_file_add(const char* path, halyard_flush_function flush, void* argument);

@@ -20,8 +20,9 @@ RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes&
   for (const auto& [name, note] : notes.files)
     if (!note.is_of_steps()) count(name);
   for (const auto& [name, note] : declared.files) {
+    if (note.owner != DeclaredNote::Owner::kThisRank) continue;
     if (note.state == DeclaredNote::State::kAdded) count(name);
-    if (!note.has_digest() || note.owner != DeclaredNote::Owner::kThisRank) continue;
+    if (!note.has_digest()) continue;
     if (members.self() != 0 && !std::exchange(has_opened, true) && obstacle_.empty())
       obstacle_ = fmt::format("the file '{}' belongs to rank {} alone", name, members.self());
   }

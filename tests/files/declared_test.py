@@ -50,7 +50,8 @@ class OneLoop(FilesTest):
         self.program(steps + "file.close(); WRITES and say(repr(open('report').read()))")
         self.assertEqual(self.lines(self.job("11"))[-1], repr(numbers(12)))
         self.program(steps + "halyard.finalize(); os._exit(0)")
-        self.assert_right(self.job("11"), numbers(12))
+        self.lines(self.job("11"))
+        self.assertEqual(self.text(), numbers(12))
 
     def test_its_writer_reads_back_only_what_it_has_written(self) -> None:
         self.program("""
@@ -78,7 +79,7 @@ class OneLoop(FilesTest):
         self.assert_right(self.job("9"), numbers(12))
 
     def test_no_other_reader_gets_an_earlier_runs_bytes(self) -> None:
-        for reader in "WRITES or say(open('settings').read().strip())", "WRITES and os.system('cat settings')":
+        for reader in "WRITES or print(open('settings').read(), end='', flush=True)", "WRITES and os.system('cat settings')":
             with self.subTest(reader):
                 self.program(f"""
                     with declared("settings") as file:

@@ -151,7 +151,7 @@ def _path_of(file: Any) -> bytes:
 
 
 def add_file(file: File, flush: Callable[[], object] | None = None) -> File:
-    """Declares a file in which each step writes at a place of its own, and returns it. Only step 0 may empty it.
+    """Declares a file in which each step writes at a place of its own, and returns it. A restart must not empty it.
 
     Args:
         file: An open file with a ``flush`` or ``sync`` method, as from h5py, PyTables or netCDF4, which counts until it is

@@ -53,6 +53,13 @@ FileFacts AddedFiles::follow(const std::string& name, File& file) {
   return facts;
 }
 
+std::vector<std::string> AddedFiles::regular_files() const {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : files_)
+    if (file.synced) names.push_back(name);
+  return names;
+}
+
 void AddedFiles::add(const std::string& name, std::function<int()> flush, bool is_regular) {
   const auto note = restored_.find(name);
   if (note != restored_.end()) require_length(name, note->second);

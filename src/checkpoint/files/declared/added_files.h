@@ -19,6 +19,7 @@ class AddedFiles {
 
   bool contains(const std::string& name) const { return files_.contains(name); }
   bool is_empty() const { return files_.empty(); }
+  std::vector<std::string> regular_files() const;
   // Throws HALYARD_MISMATCH if the latest restore has a note that the file does not bear out.
   void add(const std::string& name, std::function<int()> flush, bool is_regular);
   // These three return 0 or an errno. The first two sync.

@@ -50,10 +50,8 @@ void DeclaredFiles::follow_rejoin() {
   awaited_.clear();
   loops_.clear();
   std::erase_if(open_, [](const auto& each) { return !each.second->file.is_held_by_program(); });
-  for (const auto& [name, open] : open_) {
-    open->going_back.reset();
-    open->doubt.reset();
-  }
+  for (const auto& [name, open] : open_) open->going_back.reset();
+  provisional_doubts_.clear();
 }
 
 // A flush may close a file, so whoever flushes goes through a copy.
@@ -157,11 +155,11 @@ std::optional<DeclaredNote> DeclaredFiles::complete(Open& open) try {
   OpenFile& file = open.file;
   throw_if_failed(file.flush());
   if (!has_put_back_) file.sides().take_name_again(file.identity().inode);
-  if (open.doubt) doubts_.add(file.name(), *open.doubt);
   if (const std::optional<FileDoubt> doubt = file.check_length()) doubts_.add(file.name(), *doubt);
   const std::optional<DeclaredNote> note = file.complete();
   if (!note) doubts_.add(file.name(), FileDoubt::kChanged);
-  if (note && open.must_end_as && note->bytes != open.must_end_as) doubts_.add(file.name(), FileDoubt::kOpenedLate);
+  if (note && open.must_end_as && note->bytes != open.must_end_as)
+    provisional_doubts_[file.name()] = FileDoubt::kOpenedLate;
   return note;
 } catch (const std::system_error&) {
   doubts_.add(open.file.name(), FileDoubt::kUnwritten);
@@ -283,8 +281,7 @@ void DeclaredFiles::save_open_file(Open& open, uint64_t loop, DeclaredSave& save
   const bool is_behind_buffer = open.is_behind_buffer;
   throw_if_failed(file.flush());
   DeclaredNote note = file.note();
-  if (open.doubt) doubts_.add(name, *open.doubt);
-  if (open.must_end_as) doubts_.add(name, FileDoubt::kOpenedLate);
+  if (open.must_end_as) provisional_doubts_[name] = FileDoubt::kOpenedLate;
   if (const std::optional<FileDoubt> doubt = file.check_length()) doubts_.add(name, *doubt);
   if (is_behind_buffer) note.evidence = DeclaredNote::Evidence::kBehindBuffer;
   const auto prologue = open.prologues.find(loop);
@@ -297,6 +294,15 @@ void DeclaredFiles::save_open_file(Open& open, uint64_t loop, DeclaredSave& save
   if (warned_of_.size() < kMostNamedFiles && warned_of_.insert(name).second)
     save.warning = fmt::format("after a restart the job would end with status {}, since {}", kFileInDoubtStatus,
                                describe_doubt(name, is_late ? FileDoubt::kOpenedLate : FileDoubt::kBehindBuffer));
+}
+
+// A loop in the prologue of another may save or end before that one's point.
+void DeclaredFiles::confirm_doubts() {
+  const auto is_before_point = [](const auto& each) {
+    return each.second.restored && each.second.stage == Loop::Stage::kBeforeAnyCall;
+  };
+  if (std::ranges::any_of(loops_, is_before_point)) return;
+  for (const auto& [name, doubt] : std::exchange(provisional_doubts_, {})) doubts_.add(name, doubt);
 }
 
 DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point) {
@@ -321,10 +327,21 @@ DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point) {
       save_open_file(*open, loop, save);
       if (point == DeclaredNotes::Point::kAfterAStep) own.lengths_at_save[open->file.name()] = open->file.length();
     }
+    confirm_doubts();
   } catch (const std::system_error& error) {
     save.error = error.code().value();
   }
   return save;
+}
+
+DeclaredNotes DeclaredFiles::pass_on(DeclaredNotes restored) const {
+  const std::lock_guard lock(mutex_);
+  const auto own = [&](const std::string& name, const DeclaredNote& if_unnoted) {
+    restored.files.emplace(name, if_unnoted).first->second.owner = DeclaredNote::Owner::kThisRank;
+  };
+  for (const auto& [name, open] : open_) own(name, {.evidence = DeclaredNote::Evidence::kUnnoted});
+  for (const std::string& name : added_.regular_files()) own(name, {.state = DeclaredNote::State::kAdded});
+  return restored;
 }
 
 // A restart from that save takes the file back at this call, and never writes those bytes again.
@@ -353,6 +370,7 @@ void DeclaredFiles::finish(uint64_t loop, Progress progress) {
     loops_[loop].stage = Loop::Stage::kFinished;
     close_released_files();
     judge_unopened(loop);
+    confirm_doubts();
     for (const OpenPointer& open : open_files()) {
       open->file.flush();
       open->prologues.erase(loop);
@@ -378,6 +396,7 @@ void DeclaredFiles::finalize() {
     for (const auto& [name, awaited] : awaited_)
       if (awaited.note.owner == DeclaredNote::Owner::kThisRank) doubts_.add(name, FileDoubt::kOpenedLate);
     for (const OpenPointer& open : open_files()) complete(*open);
+    confirm_doubts();
     throw_if_failed(added_.sync_all());
     // Those that still have their names need no second one, since no restart follows.
     for (const auto& [name, open] : open_)
@@ -397,6 +416,7 @@ void DeclaredFiles::end(bool is_finalized) {
     if (process_ != 0 && process_ != getpid()) return;
     if (!is_finalized && !have_loops_ended) return;
     if (std::exchange(has_put_back_, false)) return take_names_again();
+    confirm_doubts();
     for (const OpenPointer& open : open_files()) {
       throw_if_failed(open->file.flush());
       std::set<std::string> synced_folders;

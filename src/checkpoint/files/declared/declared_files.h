@@ -59,6 +59,8 @@ class DeclaredFiles {
   // The program has gone beyond the restored step, whether or not it has come to the point.
   void pass_point(uint64_t loop, Progress progress);
   DeclaredSave save(uint64_t loop, DeclaredNotes::Point point);
+  // For a save of the restored state. It says which files this rank has.
+  DeclaredNotes pass_on(DeclaredNotes restored) const;
   // At the step call that follows a save by hand.
   void look_for_late_writes(uint64_t loop);
   // Every member has come to the end of the loop.
@@ -83,9 +85,7 @@ class DeclaredFiles {
     bool is_behind_buffer = false;
     std::optional<GoingBack> going_back;
     std::map<uint64_t, Prologue> prologues;  // by loop, if it was open at that loop's first call
-    // It is raised at the next save or close, unless the file has gone back by then.
-    std::optional<FileDoubt> doubt;
-    std::optional<Prefix> must_end_as;  // a saved step had closed it, and the program has opened it again
+    std::optional<Prefix> must_end_as;       // a saved step had closed it, and the program has opened it again
   };
   using OpenPointer = std::shared_ptr<Open>;
 
@@ -118,6 +118,7 @@ class DeclaredFiles {
   void close_released_files();
   std::optional<DeclaredNote> complete(Open& open);
   void save_open_file(Open& open, uint64_t loop, DeclaredSave& save);
+  void confirm_doubts();
   void remove_side_files();
 
   // In going_back.cc.
@@ -145,6 +146,7 @@ class DeclaredFiles {
   ClosedFiles closed_;
   std::map<std::string, Awaited> awaited_;
   std::map<std::string, FileFacts> facts_at_restore_;  // of those that are this rank's unless another opens them
+  FileDoubts provisional_doubts_;  // they hold from the next save or ending, unless the file has gone back by then
   AddedFiles added_;
   Versions versions_;
   std::map<uint64_t, Loop> loops_;

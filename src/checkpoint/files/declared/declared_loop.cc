@@ -57,9 +57,9 @@ void DeclaredLoop::share_after_recut(Agreement& agreement) {
 
 void DeclaredLoop::restore(uint64_t step) {
   // Version 0.3.0 has not noted whether there had been a step call.
-  if (step == 0 && found_.point == Point::kAfterAStep) found_.point = Point::kRestore;
-  had_step_calls_ = found_.point != Point::kRestore;
-  awaited_ = found_.point;
+  if (step == 0 && found_.point == Point::kAfterAStep) found_.point = Point::kStart;
+  had_step_calls_ = found_.point != Point::kStart && found_.point != Point::kRestore;
+  awaited_ = found_.point != Point::kStart ? std::optional(found_.point) : std::nullopt;
   phase_ = Phase::kBeforeAnyCall;
   first_step_ = step;
   latest_step_.reset();
@@ -107,6 +107,7 @@ void DeclaredLoop::on_rare_call(uint64_t step, bool is_step) {
 }
 
 DeclaredNotes::Point DeclaredLoop::point_of_call() const {
+  if (phase_ == Phase::kBeforeAnyCall) return Point::kStart;
   if (!latest_step_ && !had_step_calls_) return Point::kRestore;
   if (call_.is_step) return Point::kStepCall;
   return call_.step == latest_step_ ? Point::kWithinTheStep : Point::kAfterAStep;
@@ -114,7 +115,7 @@ DeclaredNotes::Point DeclaredLoop::point_of_call() const {
 
 // Of a save that comes before any call, the notes are as good as those that were restored.
 DeclaredSave DeclaredLoop::begin_save() {
-  if (saved_) return {.notes = *saved_};
+  if (saved_) return {.notes = files_.pass_on(*saved_)};
   const Point point = point_of_call();
   if (point == Point::kAfterAStep && phase_ == Phase::kInSteps) phase_ = Phase::kAfterASaveByHand;
   return files_.save(session_.identity(), point);

@@ -29,6 +29,8 @@ FileDoubt doubt_of_loss(const DeclaredNote& note) {
 DeclaredFiles::Restored DeclaredFiles::compare(DeclaredNotes notes, bool is_of_this_job, Progress progress) {
   locked("read a declared file", [&] {
     versions_ = {};
+    std::erase_if(notes.files,
+                  [](const auto& each) { return each.second.evidence == DeclaredNote::Evidence::kUnnoted; });
     // A job that has finished removes its lists, and its checkpoint may still be resumed.
     if (const std::optional<std::string> lost = ClosedFiles::read_lists(notes); lost && is_of_this_job)
       doubts_.add(*lost, FileDoubt::kLost);
@@ -66,7 +68,7 @@ void DeclaredFiles::restore(uint64_t loop, Restored restored, Progress progress)
     Loop& own = enter(loop);
     added_.restore(loop, restored.files, restored.is_of_this_job, is_repeated);
     if (is_repeated) closed_.allow_reopening();
-    if (restored.point == DeclaredNotes::Point::kRestore) {
+    if (restored.point == DeclaredNotes::Point::kStart || restored.point == DeclaredNotes::Point::kRestore) {
       take_all_back(loop, own.restored.emplace(std::move(restored)), !is_repeated, progress);
       own.has_reached_point = true;
       return;
@@ -161,7 +163,7 @@ void DeclaredFiles::take_back(Open& open, uint64_t loop, DeclaredNote& note, Pro
   }
   open.going_back = {loop, file.length()};
   open.prologues[loop] = note.prologue;
-  open.doubt.reset();
+  provisional_doubts_.erase(file.name());
   open.must_end_as.reset();
 }
 
@@ -174,7 +176,7 @@ void DeclaredFiles::take_back_unnoted(Open& open, uint64_t loop, NotesByName& no
   if (!older) return;
   file.refill(*older, file.length(), progress);
   open.going_back = {loop, 0};
-  open.doubt = FileDoubt::kUnnoted;
+  provisional_doubts_[file.name()] = FileDoubt::kUnnoted;
 }
 
 void DeclaredFiles::take_back_closed(const std::string& name, uint64_t loop, const DeclaredNote& note,
@@ -188,6 +190,7 @@ void DeclaredFiles::take_back_closed(const std::string& name, uint64_t loop, con
     return;
   }
   awaited_.erase(name);
+  provisional_doubts_.erase(name);
   if (!closed_.take_back(name, note, versions_, progress))
     doubts_.add(name, note.has_digest() ? doubt_of_loss(note) : FileDoubt::kChanged);
 }
@@ -203,6 +206,7 @@ void DeclaredFiles::take_back_removed(const OpenPointer& open, const DeclaredNot
     file.sides().give_name_back(file.identity().inode, file.older());
     doubts_.add(file.name(), FileDoubt::kChanged);
   }
+  provisional_doubts_.erase(file.name());
   DeclaredNote own = note;
   own.owner = NoteOwner::kThisRank;
   closed_.put(file.name(), {own});
@@ -271,7 +275,7 @@ void DeclaredFiles::resume_late(Open& open) {
   if (note.state != NoteState::kOpen) return;
   versions_.list_anew();
   take_back(open, awaited.mapped().loop, note, kUninterrupted);
-  open.doubt = FileDoubt::kOpenedLate;
+  provisional_doubts_[name] = FileDoubt::kOpenedLate;
 }
 
 // Every member is past the point by now, so a file that none has touched is of a rank that has gone.

@@ -44,6 +44,7 @@ struct DeclaredNote {
     kSeen,
     kNotLookedFor,  // a closed file, which the program may have removed before the save
     kBehindBuffer,  // an open one, whose bytes end in the middle of a compressor's
+    kUnnoted,       // an open one, in notes that are passed on from a save that had none of it
     kRenamed,       // an open one, to which its name no longer leads
   };
 
@@ -64,7 +65,8 @@ using NotesByName = std::map<std::string, DeclaredNote>;
 struct DeclaredNotes {
   // Where the restored program stands just as it stood at the save.
   enum class Point : uint32_t {
-    kRestore,        // the object had had no step call
+    kStart,          // the save came before any call, so it is the restore
+    kRestore,        // it was by hand, with no step call before; likewise, unless the program repeats that call
     kStepCall,       // which made the save
     kAfterAStep,     // the save was by hand, for the next step; so it is that step's call, if nothing came between
     kWithinTheStep,  // by hand, for the step that had just been told; so it is that call, if the program repeats it

@@ -160,7 +160,10 @@ void OpenFile::go_on_from(Prefix known, std::vector<Contents::Source> sources) {
   contents_ = std::make_shared<Contents>(file_, known, std::move(sources));
   take_lost_write(identity_);
   error_ = 0;
-  if (is_held_by_program() && hooks_.seek) hooks_.seek(length());
+  if (!is_held_by_program() || !hooks_.seek) return;
+  const uint64_t end = length();
+  hooks_.seek(end);
+  or_throw(lseek(file_.get(), static_cast<off_t>(end), SEEK_SET));  // Fortran seeks only when it next writes
 }
 
 bool OpenFile::has_bytes_of(const Version& version, Prologue range, uint64_t offset) const {
