@@ -85,6 +85,7 @@ contains
       call seek_descriptor(unit, offset)
       write (unit, '()', iostat=status)
       flush (unit, iostat=status)
+      if (access == 'STR') endfile (unit, iostat=status)  ! the first one reads to the end of a line
     end if
     call seek_descriptor(unit, offset)
     endfile (unit, iostat=status)

@@ -151,7 +151,8 @@ static void meet_fault(const char* how) {
 }
 
 static halyard_checkpoint create(const char* name, const char* place, uint64_t interval, uint64_t* sum) {
-  const halyard_checkpoint_options options = {.size = sizeof options, .name = name, .description = place, .interval_steps = interval};
+  const halyard_checkpoint_options options = {
+      .size = sizeof options, .name = name, .description = place, .interval_steps = interval};
   halyard_checkpoint checkpoint;
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
   must(halyard_checkpoint_add(checkpoint, "sum", sum, sizeof *sum));

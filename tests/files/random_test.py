@@ -141,6 +141,8 @@ class Case:
             expected, wanted = self.run(calm, 99), self.files_in(calm)
             for name in wanted if self.seed % 3 == 0 else ():
                 (folder / name).write_text("a line of an earlier job\n" * 200)
+            if disk:
+                subprocess.run(["sync", "--file-system", folder], check=True)
             cut_power = (lambda: (disk.lose_power(), disk.restart())) if disk else bool
             found = self.run_with_faults(folder, Path(top, "saved"), cut_power)
             files = self.files_in(folder)

@@ -126,14 +126,14 @@ class Points(FilesTest):
         self.assertEqual(self.text(), numbers(12))
 
     def test_a_checkpoint_of_version_0_3_0(self) -> None:
-        """That version has saved it, killed in the second loop with these variables. The report has lines of lost steps."""
+        """That version has saved it, killed in the second loop, with TEXT=old. The report has lines of lost steps."""
         with tarfile.open(Path(__file__).with_name("saved-by-0.3.0.tar.gz")) as archive:
             archive.extractall(self.folder)
         for path in self.folder.glob("saved/**/*"):
             os.chown(path, os.getuid(), os.getgid())
         os.chown(self.folder / "saved", os.getuid(), os.getgid())
         self.program(OLD_PROGRAM)
-        self.assertEqual(self.lines(self.job(DIRECTORY="saved")), ["from 10", "from 5"])
+        self.assertEqual(self.lines(self.job(DIRECTORY="saved", HALYARD_SAME_WORK="on")), ["from 10", "from 5"])
         self.assertEqual((self.text(), self.text("settings"), self.text("snapshot-3")), (WHOLE + numbers(12), "old\n", "3\n"))
         self.assertEqual(self.text("placed"), "0123456789ab")
 
@@ -255,22 +255,35 @@ class Containers(FilesTest):
 
     def nested(self, module: str, opening: str, closing: str = "file.close()") -> None:
         self.require(module)
-        self.program(self.NESTED.replace("OPEN", f"import {module}; {opening}").replace("CLOSE", closing))
+        self.program(self.NESTED.replace("OPEN", f"import {module}{opening}").replace("CLOSE", closing))
 
     def test_h5py_in_nested_loops_though_only_a_dataset_is_kept(self) -> None:
-        self.nested("h5py", """rows = halyard.add_file(h5py.File(name, "a")).require_dataset("rows", 24, float); rows[-1] = 0; rows.file.flush()""", "rows.file.close()")
+        self.nested("h5py", """
+            rows = halyard.add_file(h5py.File(name, "a")).require_dataset("rows", 24, float)
+            rows[-1] = 0
+            rows.file.flush()""", "rows.file.close()")
         self.lines(self.job("0.7 1.7"))
 
     def test_pytables(self) -> None:
-        self.nested("tables", """file = halyard.add_file(tables.open_file(name, "a")); rows = file.root.rows if "/rows" in file else file.create_array("/", "rows", np.zeros(24)); file.flush()""")
+        self.nested("tables", """
+            file = halyard.add_file(tables.open_file(name, "a"))
+            rows = file.root.rows if "/rows" in file else file.create_array("/", "rows", np.zeros(24))
+            file.flush()""")
         self.lines(self.job("0.7 1.7"))
 
     def test_netcdf(self) -> None:
-        self.nested("netCDF4", """file = halyard.add_file(netCDF4.Dataset(name, "a")); rows = file.variables.get("rows") or file.createVariable("rows", "f8", file.createDimension("row", 24).name); rows[-1] = 0; file.sync()""")
+        self.nested("netCDF4", """
+            file = halyard.add_file(netCDF4.Dataset(name, "a"))
+            rows = file.variables.get("rows") or file.createVariable("rows", "f8", file.createDimension("row", 24).name)
+            rows[-1] = 0
+            file.sync()""")
         self.lines(self.job("0.7 1.7"))
 
     def test_one_that_the_outer_loop_makes_anew_under_the_inner_is_named(self) -> None:
-        self.nested("h5py", """file = halyard.add_file(h5py.File(name, "r+" if first else "w")); rows = file["rows"] if first else file.create_dataset("rows", data=np.zeros(24)); file.flush()""")
+        self.nested("h5py", """
+            file = halyard.add_file(h5py.File(name, "r+" if first else "w"))
+            rows = file["rows"] if first else file.create_dataset("rows", data=np.zeros(24))
+            file.flush()""")
         self.assert_in_doubt(self.job("0.7", UNCHECKED=1), "the file '0.h5' was written anew at the restart")
 
     def test_hdf5s_lock_keeps_no_successor_out(self) -> None:

@@ -49,6 +49,7 @@ DeclaredFiles::Restored DeclaredFiles::compare(DeclaredNotes notes, bool is_of_t
 // On another host's own disk the work is worth more than the file, which is then only in doubt.
 void DeclaredFiles::require_version(const std::string& name, const DeclaredNote& note, Progress progress) {
   if (note.bytes.length == 0 || doubts_.is_excused(name) || is_on_another_machine(note.machine)) return;
+  if (note.evidence == DeclaredNote::Evidence::kRenamed) return;
   const auto open = open_.find(name);
   if (open != open_.end() && open->second->file.begins_with(note.bytes, progress)) return;
   if (versions_.find(SideFiles(name), note.bytes, {}, progress) || versions_.in(name, note.bytes, progress)) return;

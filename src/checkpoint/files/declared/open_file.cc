@@ -163,7 +163,7 @@ void OpenFile::go_on_from(Prefix known, std::vector<Contents::Source> sources) {
   if (!is_held_by_program() || !hooks_.seek) return;
   const uint64_t end = length();
   hooks_.seek(end);
-  or_throw(lseek(file_.get(), static_cast<off_t>(end), SEEK_SET));  // Fortran seeks only when it next writes
+  cut_and_seek(file_, end);  // Fortran has written beyond it, and seeks only when it next writes
 }
 
 bool OpenFile::has_bytes_of(const Version& version, Prologue range, uint64_t offset) const {
