@@ -85,6 +85,8 @@ void ClosedFiles::save(DeclaredSave& save, uint64_t number, const std::set<uint6
     for (const std::string& name : unlisted_) look_for(name, records_.at(name), number);
     save.notes.evidence_of_listed = DeclaredNote::Evidence::kNotLookedFor;
   }
+  for (const LinkOfGoneFile& link : links_)
+    if (link.gone_at == number) save.folders.insert(folder_of_name(link.name));
   std::erase_if(links_, [&](const LinkOfGoneFile& link) {
     const auto needing = kept_saves.lower_bound(link.noted_at);
     if (needing != kept_saves.end() && *needing < link.gone_at) return false;

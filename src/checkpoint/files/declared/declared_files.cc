@@ -398,13 +398,22 @@ void DeclaredFiles::finalize() {
     for (const OpenPointer& open : open_files()) complete(*open);
     confirm_doubts();
     throw_if_failed(added_.sync_all());
-    // Those that still have their names need no second one, since no restart follows.
-    for (const auto& [name, open] : open_)
-      if (FileFacts::of(name).is_same_file(open->file.identity()))
-        open->file.sides().unlink(open->file.identity().inode);
-    for (const auto& [name, closed] : closed_.all())
-      if (FileFacts::of(name).inode == closed.note.inode) SideFiles(name).unlink(closed.note.inode);
+    drop_links();
   });
+}
+
+// No restart follows, so a file that still has its name needs no second one. Of any other, the rename must last.
+void DeclaredFiles::drop_links() {
+  std::set<std::string> folders;
+  const auto drop = [&](const std::string& name, uint64_t inode) {
+    if (FileFacts::of(name).inode == inode)
+      SideFiles(name).unlink(inode);
+    else
+      folders.insert(folder_of_name(name));
+  };
+  for (const auto& [name, open] : open_) drop(name, open->file.identity().inode);
+  for (const auto& [name, closed] : closed_.all()) drop(name, closed.note.inode);
+  for (const std::string& folder : folders) sync_folder(folder);
 }
 
 // Unless its status shows that the program has done all its work, a later loop's checkpoint may still need a side file.

@@ -119,6 +119,7 @@ class DeclaredFiles {
   std::optional<DeclaredNote> complete(Open& open);
   void save_open_file(Open& open, uint64_t loop, DeclaredSave& save);
   void confirm_doubts();
+  void drop_links();
   void remove_side_files();
 
   // In going_back.cc.

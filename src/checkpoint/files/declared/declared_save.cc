@@ -24,7 +24,8 @@ void DeclaredSave::complete(Progress progress) try {
     error = std::max(error, file->sync());
     progress();
   }
-  std::set<std::string> synced_folders;
+  for (const std::string& folder : folders) sync_folder(folder);
+  std::set<std::string> synced_folders = folders;
   for (const Open& file : files) {
     Prefix& noted = notes.files.at(file.name).bytes;
     file.contents->sync(noted.length, folder_of_name(file.name), synced_folders);

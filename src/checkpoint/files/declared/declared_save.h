@@ -37,8 +37,9 @@ struct DeclaredSave {
   DeclaredNotes notes;
   std::vector<Open> open;
   std::vector<std::shared_ptr<SyncedFile>> others;
-  int error = 0;        // an errno
-  std::string warning;  // of what a restart would do
+  std::set<std::string> folders;  // in which the program has renamed or removed a closed file
+  int error = 0;                  // an errno
+  std::string warning;            // of what a restart would do
 
   // Fills in the digests. When it returns with no `error`, the files and their names survive a loss of power. It
   // throws only what `progress` does.

@@ -114,7 +114,7 @@ std::optional<std::string> SideFiles::move_aside(const FileFacts& present) const
 
 std::string SideFiles::copy_aside(const Fd& file, Progress progress) const {
   const FileFacts facts = FileFacts::of(file);
-  const std::string side = new_name("copy");
+  std::string side = new_name("copy");
   const Fd copy = make_file_like(side, facts);
   try {
     append_range(copy, file, 0, facts.length, progress);
