@@ -101,6 +101,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, std::optional<
   Path path(std::move(socket), tcp, shared_.settings, salt, shared_.path_shared.staging);
   if (seals) path.seal_with(std::move(*seals), shared_.path_shared.records);
   paths_.add(std::move(path), order, link_, !shared_.settings.impairment.any(), now);
+  note_detour();
   paths_.throttle(throttled_);
   if (shared_.link_shared.loss.heavy()) paths_.tune_for_loss();
 }
@@ -116,7 +117,8 @@ void Connection::on_connect_failed(const Hello& hello, bool refused, Time now) {
 }
 
 void Connection::note_damage(Time now) {
-  damage_.note(stuck_since(), now);
+  note_progress(now);
+  damage_.note(stalled_since(), now);
   if (is_cut_by_damage(now)) connect_at_ = std::max(connect_at_, now + thresholds::kReconnectAfterDamage);
 }
 
@@ -126,16 +128,18 @@ void Connection::close_paths() {
 
 void Connection::review_paths(Time now) {
   combiner_.release_memory();
-  paths_.follow_delivery(stuck_since(), now);
+  paths_.follow_delivery(link_, stuck_since(), now);
+  note_detour();
+  const Time long_ago = now - (is_congested(now) ? 2 * kPatienceUnderCongestion : thresholds::kPathIdleTimeout);
   for (const PathId path : paths_.open()) {
     size_t better = 0;
     for (const PathId other : paths_.open())
       better += !link_.paths().is_suspect(other) && paths_.order(other) < paths_.order(path);
     const size_t enough = link_.paths().is_relayed(path) ? 1 : wanted_paths_;
-    const bool spare = better >= enough && paths_.last_used(path) < now - thresholds::kPathIdleTimeout;
+    const bool spare = better >= enough && paths_.last_used(path) < long_ago;
     // Closing a path that is only slow would lose the part of a fragment that it has carried, and so would the next.
     const Time useless_since = std::max(link_.paths().suspect_since(path), paths_.last_carried(path, link_));
-    if (spare || useless_since < now - thresholds::kPathIdleTimeout) paths_.close(path, link_);
+    if (spare || useless_since < long_ago) paths_.close(path, link_);
   }
   follow_relays(now);
   leave_relays(now);
@@ -176,10 +180,16 @@ void Connection::follow_relays(Time now) {
     if (link_.paths().is_relayed(path)) relay_busy_at_ = std::max(relay_busy_at_, paths_.bulk_delivered_at(path));
 }
 
-// A relayed path takes what the direct ones have no room for, so under load it would never be idle.
+// A relay that was called in a stall is no detour once a direct path has delivered bulk again.
+void Connection::note_detour() {
+  link_.congestion().set_detour(direct_paths() != paths_.open() && paths_.delivered_directly_at() < relay_opened_at_);
+}
+
+// Probes and small fragments would keep a relayed path from ever being idle.
 void Connection::leave_relays(Time now) {
   const Time lately = now - thresholds::kReviewPeriod;
-  if (now < relay_opened_at_ + thresholds::kPathIdleTimeout || stuck_since() < lately || damage_.is_recent(now)) return;
+  const bool is_moving = stuck_since() >= lately || paths_.delivered_directly_at() >= lately;
+  if (now < relay_opened_at_ + thresholds::kPathIdleTimeout || !is_moving || damage_.is_recent(now)) return;
   bool works = false;
   for (const PathId path : direct_paths()) works |= !link_.paths().is_suspect(path) && paths_.last_used(path) >= lately;
   for (const PathId path : paths_.open())
@@ -189,7 +199,8 @@ void Connection::leave_relays(Time now) {
 // The link asks for a new path after some round trips, which behind a full queue leaves a relay no time before the
 // verdict. A queue alone seldom keeps every packet of the peer's machine away for this long.
 bool Connection::is_unanswered_behind_a_queue(Time now) const {
-  const Time lately = now - thresholds::kRelayAfterSilence;
+  const Duration allowance = is_congested(now) ? 2 * kProbeGapUnderCongestion + link_.congestion().round_trip() : 0s;
+  const Time lately = now - thresholds::kRelayAfterSilence - allowance;
   return stuck_since() < lately && !throttled_ && relay_connect_at_ == kNever && direct_paths() == paths_.open() &&
          (timing_out() || has_waited_for_ack(thresholds::kRelayAfterSilence, now)) && host_last_heard(now) < lately;
 }
@@ -201,17 +212,26 @@ PathMask Connection::direct_paths() const {
   return direct;
 }
 
+void Connection::note_progress(Time now) {
+  if (std::exchange(oldest_unacked_, link_.oldest()) != link_.oldest() || !link_.in_flight()) unacked_since_ = now;
+  if (std::exchange(progress_, link_.progress()) != link_.progress()) progressed_at_ = now;
+}
+
 void Connection::service(Time now) {
   end_combining(now);
   if (holds_batch()) batching_.on_batch_sent(shared_.burst, held_since_, now);
   held_since_ = kNever;
-  if (std::exchange(oldest_unacked_, link_.oldest()) != link_.oldest() || !link_.in_flight()) unacked_since_ = now;
-  do link_.service(now);
-  while (paths_.flush(link_, now));
+  note_progress(now);
+  paths_.close_superseded(link_);
+  do {
+    paths_.size_records(link_, now);
+    link_.service(now);
+  } while (paths_.flush(link_, now));
   wants_path_ = wants_path(now);
   if (wants_path_ && connect_at_ <= now) start_connect(now);
-  // A relay is no way round this host's own full link.
-  const bool wants_relay = !throttled_ && (lacks_path() || new_paths_are_in_vain() || is_cut_by_damage(now));
+  // A relay is no way round a full link at either end.
+  const bool is_stuck = paths_.count() == 0 ? lacks_path() : lacks_path() && !is_congested(now);
+  const bool wants_relay = !throttled_ && (is_stuck || new_paths_are_in_vain(now) || is_cut_by_damage(now));
   relay_connect_at_ = wants_relay ? std::min(relay_connect_at_, now + thresholds::kRelayAfter) : kNever;
   if (relay_connect_at_ <= now) start_relayed_connect(now);
 }
@@ -252,8 +272,9 @@ bool Connection::lacks_path() const {
 }
 
 // A route that drops only large packets answers every call.
-bool Connection::new_paths_are_in_vain() const {
-  return stuck_since() < replaced_at_ && direct_paths() == paths_.open();
+bool Connection::new_paths_are_in_vain(Time now) const {
+  return std::max(stalled_since(), paths_.delivered_directly_at()) < replaced_at_ && !is_congested(now) &&
+         direct_paths() == paths_.open();
 }
 
 // A closed path is replaced only when there is something to send, so either end may close idle ones. Only the lower
@@ -289,7 +310,7 @@ void Connection::start_connect(Time now) {
 
 void Connection::start_relayed_connect(Time now) {
   relay_connect_at_ = now + thresholds::kRelayAfter;
-  if (failed_connects_ != 0 || new_paths_are_in_vain() || is_cut_by_damage(now)) call_relay();
+  if (failed_connects_ != 0 || new_paths_are_in_vain(now) || is_cut_by_damage(now)) call_relay();
 }
 
 void Connection::call_relay() {

@@ -85,6 +85,8 @@ class Connection final : private Poller::Handler, private Target {
   Time silent_since() const { return std::max(stuck_since(), last_heard()); }
   // Since when the oldest fragment has been unacknowledged, whatever else the peer has sent meanwhile.
   Time stuck_since() const { return link_.in_flight() ? unacked_since_ : kNever; }
+  // Since when the peer has confirmed no further byte of that fragment.
+  Time stalled_since() const { return std::max(stuck_since(), progressed_at_); }
   const DamageRun& damage() const { return damage_; }
   // When data last moved to or from a relay, which explains why an acknowledgement is late.
   Time relay_busy_at() const { return relay_busy_at_; }
@@ -121,9 +123,12 @@ class Connection final : private Poller::Handler, private Target {
   void leave_relays(Time now);
   PathMask direct_paths() const;
   bool lacks_path() const;
-  bool new_paths_are_in_vain() const;
+  bool new_paths_are_in_vain(Time now) const;
+  bool is_congested(Time now) const { return link_.congestion().holds(now); }
+  void note_progress(Time now);
+  void note_detour();
   void note_damage(Time now);
-  bool is_cut_by_damage(Time now) const { return damage_.blocks_since(stuck_since(), now) != kNever; }
+  bool is_cut_by_damage(Time now) const { return damage_.blocks_since(stalled_since(), now) != kNever; }
   bool wants_path(Time now) const;
   void start_connect(Time now);
   void start_relayed_connect(Time now);
@@ -142,6 +147,8 @@ class Connection final : private Poller::Handler, private Target {
   Time last_issued_{};
   Time unacked_since_{};
   Sequence oldest_unacked_ = 0;  // the oldest fragment in flight, as of the last `service`
+  uint64_t progress_ = 0;        // Link::progress, likewise
+  Time progressed_at_{};
 
   DamageRun damage_;
   bool opening_ = false;

@@ -183,6 +183,7 @@ void Network::review(Time now) {
     if (entry->connection.follow_lost_answers(now) || entry->connection.path_count() != paths)
       needs_service(entry->connection);
   }
+  find_crowding(now);
   throttle_if_overloaded(now);
   if (now < overloaded_until_) setup_.detector.found_congestion(overloaded_until_);
   if (std::exchange(had_backlogs_, !backlogs.empty()) || had_backlogs_)
@@ -194,6 +195,7 @@ void Network::review(Time now) {
     return !entry->active;
   });
   review_at_ = active_.empty() ? kNever : now + kReviewPeriod;
+  link_shared_.crowded &= !active_.empty();
   record_overdue_acks(now);
 }
 
@@ -211,6 +213,12 @@ void Network::call_back_unanswered(Time now) {
     used(back);
     needs_service(back);
   }
+}
+
+void Network::find_crowding(Time now) {
+  int slow = 0;
+  for_each_active([&](const Connection& each) { slow += each.link().congestion().is_slow(now); });
+  link_shared_.crowded = slow >= thresholds::kSlowForCrowding;
 }
 
 // Hundreds of paths may share one network link. If all of them keep sending into its full queue, it drops nearly
@@ -245,7 +253,7 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const bool awaits_path =
       connection.stuck_since() == kNever && connection.path_count() == 0 && now < entry.path_awaited_until;
   const Time since = awaits_path ? std::max(entry.path_awaited_since, now - setup_.settings.startup_timeout / 2)
-                                 : connection.stuck_since();
+                                 : connection.stalled_since();
   const ContactDeadlines grace = awaits_path || !ever_heard ? entry.first_contact : ContactDeadlines();
   const Time owed = std::max({since, grace.whatever_the_cause - timeout, connection.relay_busy_at() - timeout / 4});
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);

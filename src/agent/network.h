@@ -122,6 +122,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   void review(Time now);
   void report(Entry& entry, std::vector<Backlog>& backlogs, Time now);
   void call_back_unanswered(Time now);
+  void find_crowding(Time now);
   void throttle_if_overloaded(Time now);
   void record_overdue_acks(Time now);
 

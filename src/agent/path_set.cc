@@ -29,8 +29,26 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
 }
 
 void PathSet::close(PathId path, Link& link) {
+  if (link.has_sent_on(path) || link.recovery().has_been_copied(path)) {
+    slots_[path]->path.abort();
+    broke_at_ = now();
+  }
   release(path);
   link.on_path_down(path);
+}
+
+void PathSet::close_superseded(Link& link) {
+  for (const PathId path : open_) {
+    if (!link.recovery().has_been_copied(path)) continue;
+    if (link.recovery().is_superseded(path) && count() > 1) close(path, link);
+  }
+}
+
+void PathSet::size_records(const Link& link, Time now) {
+  for (const PathId path : open_)
+    if (link.recovery().has_been_copied(path)) broke_at_ = now;
+  const bool are_short = broke_at_ > now - kBreakMemory || link.congestion().holds(now);
+  for (const PathId path : open_) slots_[path]->path.use_short_records(are_short);
 }
 
 void PathSet::release(PathId path) {
@@ -59,6 +77,8 @@ bool PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
       }
       if (link.paths().is_relayed(path)) bytes_read_from_relays_ += *bytes;
       slot.read_delay.on_read(*bytes, within_frame);
+      if (slot.read_within_frames) *slot.read_within_frames += *bytes;
+      if (!is_within_frame(path, link)) slot.read_within_frames.reset();
     } catch (const MalformedFrame&) {
       path_shared_.counters.rejected.add();
       close(path, link);
@@ -129,7 +149,18 @@ PooledBuffer PathSet::stage(size_t bytes, bool borrowed) {
   return borrowed ? path_shared_.staging.take_for_borrowed(bytes, now()) : path_shared_.staging.take(bytes);
 }
 
-void PathSet::follow_delivery(Time stuck_since, Time now) {
+// A packet that is lost stalls a frame once. On a slow path it is incomplete at two reviews, and grows between them.
+bool PathSet::is_receiving_slowly(PathId path, const Link& link) {
+  const std::optional<size_t> next = is_within_frame(path, link) ? std::optional<size_t>(0) : std::nullopt;
+  const size_t bytes = std::exchange(slots_[path]->read_within_frames, next).value_or(0);
+  return bytes >= thresholds::kLeastBulkBytes && bytes < kMaxPayload;
+}
+
+void PathSet::follow_delivery(Link& link, Time stuck_since, Time now) {
+  for (const PathId path : open_)
+    if (is_receiving_slowly(path, link) && !link.paths().is_relayed(path))
+      link.congestion().on_slow_path(slots_[path]->path.delivery().round_trip, now);
+
   const Time awaited_since = std::exchange(bulk_awaited_since_, kNever);
   if (stuck_since >= now - thresholds::kReviewPeriod) return;
   bool in_flight = false;
@@ -138,12 +169,17 @@ void PathSet::follow_delivery(Time stuck_since, Time now) {
     Slot& slot = *slots_[path];
     const Path::Delivery delivery = slot.path.delivery();
     const uint64_t bytes = delivery.bytes_acked - std::exchange(slot.bytes_acked, delivery.bytes_acked);
+    const uint64_t written = delivery.bytes_acked + delivery.bytes_in_flight + delivery.bytes_unsent;
+    const bool is_behind = delivery.bytes_acked < std::exchange(slot.bytes_written, written) && !delivery.awaits_reader;
     in_flight |= delivery.bytes_in_flight >= thresholds::kLeastBulkBytes;
     if (std::exchange(slot.sampled_at, now) < stuck_since || bytes < thresholds::kLeastBulkBytes) continue;
     delivered = true;
     slot.last_used = slot.delivered_at = now;
     patience_ = std::min(thresholds::kRoundTripsOfPatience * delivery.round_trip, thresholds::kPathIdleTimeout);
     patient_until_ = now + thresholds::kPathIdleTimeout;
+    if (link.paths().is_relayed(path)) continue;
+    delivered_directly_at_ = now;
+    if (is_behind) link.congestion().on_slow_path(delivery.round_trip, now);
   }
   if (in_flight) bulk_awaited_since_ = delivered ? now : std::min(awaited_since, now);
 }

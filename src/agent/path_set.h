@@ -42,7 +42,12 @@ class PathSet final : public Transport {
 
   // If every slot is taken, the path that has been idle longest is closed.
   void add(Path path, uint32_t order, Link& link, bool reliable, Time now);
+  // What the path has yet to deliver of its fragments is discarded, since the link sends it again.
   void close(PathId path, Link& link);
+  // Closes the paths that would only deliver what another is delivering.
+  void close_superseded(Link& link);
+  // Gives the paths short records while they are slow, or have lately broken or been passed over.
+  void size_records(const Link& link, Time now);
   // Returns true if it closed the path because of a damaged record.
   bool on_ready(int descriptor, uint32_t events, Link& link, Time now);
 
@@ -52,7 +57,10 @@ class PathSet final : public Transport {
 
   // Behind a long queue a path can take many seconds over one fragment, and its probes wait behind that. So at each
   // review, while a fragment has been overdue since `stuck_since`, this looks at what TCP has delivered.
-  void follow_delivery(Time stuck_since, Time now);
+  // It tells the link of a direct path that is carrying a frame slowly, either way.
+  void follow_delivery(Link& link, Time stuck_since, Time now);
+  // When TCP last delivered a part of an overdue fragment on a direct path.
+  Time delivered_directly_at() const { return delivered_directly_at_; }
   // When the path was last seen to carry a part of an overdue fragment, or a part of any from the peer.
   Time last_carried(PathId path, const Link& link) const;
   // Since when large packets have been in flight, on whichever paths, and none has arrived; or kNever.
@@ -100,7 +108,10 @@ class PathSet final : public Transport {
     // See `follow_delivery`.
     Time sampled_at{};
     uint64_t bytes_acked = 0;
+    uint64_t bytes_written = 0;
     Time delivered_at{};
+    // Read since the last review, if no read has ended between two frames since before that.
+    std::optional<size_t> read_within_frames;
   };
 
   // Returns how many bytes it read.
@@ -108,6 +119,7 @@ class PathSet final : public Transport {
   // The same, or nothing if a record was damaged.
   std::optional<size_t> read_sealed(PathId path, Link& link, Time now);
   bool is_within_frame(PathId path, const Link& link) const;
+  bool is_receiving_slowly(PathId path, const Link& link);
   void update_events(Slot& slot, Time now);
   void release(PathId path);
 
@@ -121,6 +133,8 @@ class PathSet final : public Transport {
   Duration patience_{};
   Time patient_until_{};
   Time bulk_awaited_since_ = kNever;
+  Time delivered_directly_at_ = kLongAgo;
+  Time broke_at_ = kLongAgo;  // when a path last closed with a fragment on it, or was passed over
   std::array<std::optional<Slot>, kMaxPaths> slots_;
 };
 

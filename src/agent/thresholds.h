@@ -150,6 +150,8 @@ constexpr Duration kDamageMemory = 1s;
 constexpr Duration kReconnectAfterDamage = 5ms;
 // A shortage of descriptors that closing idle paths has not cured in this long is reported as an error.
 constexpr Duration kDescriptorShortageTimeout = 1s;
+// A process is crowded when this many of its connections are slow. One may be slow because of its other end.
+constexpr int kSlowForCrowding = 2;
 // A network link counts as overloaded when this many stuck connections overflow its queue. Fewer may have met random
 // loss just as a machine stalled.
 constexpr int kOverflowingForOverload = 3;

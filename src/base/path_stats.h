@@ -13,6 +13,7 @@ struct PathStats {
   bool in_flight = false;       // some have left and have not been acknowledged
   bool retransmitting = false;  // some are known to be lost, and their retransmission has not been acknowledged
   bool stranded = false;        // some cannot leave, and not just because the peer is slow to read
+  bool unsent = false;          // some have yet to leave
   uint64_t bytes_acked = 0;
 
   // Running totals, which may wrap.

@@ -10,7 +10,8 @@ Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence fi
       shared_(shared),
       window_(first),
       send_queue_(window_, requests_, shared.blocks, transport),
-      recovery_(window_, selector_, transport, shared),
+      congestion_(shared),
+      recovery_(window_, selector_, congestion_, transport, shared),
       receiver_(first, target, requests_, *this, shared),
       ack_(first) {}
 
@@ -95,13 +96,14 @@ void Link::note_ack_progress(Time now) {
 
 // Fills in the fields that every frame carries, and gives the frame to the path.
 void Link::send_frame(PathId path, Header& header, ByteView payload, Time now) {
-  HALYARD_ASSERT(selector_.up().has(path) && header.length == payload.size());
+  HALYARD_ASSERT(selector_.up().has(path) && header.length == header.skipped_bytes() + payload.size());
   note_ack_progress(now);
   shared_.loss.advance(now);
   header.ack = ack_;
   header.ack_delay = std::clamp<int64_t>((now - ack_advanced_at_) / kAckDelayUnit, 0, Header::kUnknownAckDelay);
   header.loss_level = shared_.loss.level();
-  header.flags &= ~Header::kUseThisPath;
+  header.flags &= ~(Header::kUseThisPath | Header::kCrowded);
+  if (shared_.crowded) header.flags |= Header::kCrowded;
   if (selector_.any_suspect() && !selector_.is_suspect(path)) header.flags |= Header::kUseThisPath;
   HALYARD_SLOW_ASSERT(well_formed(header));
   transport_.send(path, header, payload);
@@ -117,32 +119,59 @@ bool Link::transmit(Fragment& fragment, Time now) {
   // fragment; otherwise a backlog that never drained would go unnoticed.
   // So does the oldest fragment, or small ones could keep up the backlog until a whole window of them had passed it.
   const bool is_overtaken = fragment.transmissions == 0 && header.sequence == window_.begin();
-  auto path = selector_.pick(transport_, header.length <= kSmallPayloadBytes || window_.none_sent() || is_overtaken);
+  const bool is_small = header.length <= kSmallPayloadBytes;
+  if (!is_small && awaits_report()) return false;
+  const bool must = is_small || window_.none_sent() || is_overtaken;
+  // On a full link a second path gains nothing for bulk, and is better kept free for probes.
+  auto path = !is_small && congestion_.holds(now) ? selector_.pick_best(transport_, must) : selector_.pick(transport_, must);
   if (!path) return false;
   if (std::exchange(fragment.use_second_path, false)) path = selector_.second_best(transport_, *path).value_or(*path);
 
   const bool first_time = fragment.transmissions == 0;
+  header.skip = fragment.arrived / kSkipUnit;
+  const ByteView payload = fragment.payload().subspan(header.skipped_bytes());
+  fragment.doubt = Fragment::Doubt::kNone;
   (first_time ? shared_.counters.fragments_sent : shared_.counters.retransmits).add();
-  (first_time ? shared_.counters.bytes_sent : shared_.counters.retransmitted_bytes).add(header.length);
+  (first_time ? shared_.counters.bytes_sent : shared_.counters.retransmitted_bytes).add(payload.size());
   if (!receiver_.window().has_gap()) {
     receiver_.on_ack_sent();
     ack_due_ = kNever;
   }
-  send_frame(*path, header, fragment.payload(), now);
+  send_frame(*path, header, payload, now);
   window_.mark_sent(fragment, *path, now);
   recovery_.on_sent(fragment, now);
   return true;
 }
 
+// Other bulk must not get ahead of the rest of the oldest fragment, since the next path may not last long either.
+bool Link::awaits_report() {
+  const Fragment& oldest = window_[window_.begin()];
+  return oldest.doubt == Fragment::Doubt::kAsked && oldest.state == Fragment::State::kSent;
+}
+
+// The fragment counts as sent just before a probe. So it has a timer, and the probe's answer, which reports how much of
+// it has arrived, makes it due again.
+bool Link::ask_about(Fragment& fragment, PathMask& asked, Time now) {
+  const auto path = selector_.pick(transport_, true);
+  if (!path) return false;
+  fragment.doubt = Fragment::Doubt::kAsked;
+  window_.mark_sent(fragment, *path, now - 1ns);
+  recovery_.on_sent(fragment, now);
+  asked.add(*path);
+  return true;
+}
+
 void Link::transmit_due(Time now) {
+  PathMask asked;
   for (Sequence at = window_.begin(); window_.due() != 0; ++at) {
     Fragment& fragment = window_[at];
     if (fragment.state != Fragment::State::kDue) continue;
     // A retransmission is late already, and a quiet cannot have probed for a fragment that had yet to be sent.
     if (fragment.transmissions != 0 || (window_.due() == 1 && recovery_.quiet_pending()))
       fragment.header.flags |= Header::kAckNow;
-    if (!transmit(fragment, now)) return;
+    if (!(fragment.doubt == Fragment::Doubt::kToAsk ? ask_about(fragment, asked, now) : transmit(fragment, now))) break;
   }
+  for (const PathId path : asked) send_probe(path, now);
 }
 
 void Link::send_probe(PathId path, Time now) {
@@ -151,6 +180,7 @@ void Link::send_probe(PathId path, Time now) {
                .flags = recovery_.quiet_pending() || shared_.loss.any() ? Header::kAckNow : uint8_t{0},
                .operand = static_cast<uint64_t>(now.time_since_epoch().count())};
   send_frame(path, probe, {}, now);
+  recovery_.on_probe_sent(path);
   shared_.counters.probes.add();
 }
 
@@ -161,6 +191,7 @@ void Link::send_ack(PathId path, std::optional<uint64_t> probe, Time now) {
              .flags = probe ? Header::kProbeAck : uint8_t{0},
              .length = static_cast<uint32_t>(bitmap.size()),
              .operand = probe.value_or(0)};
+  ack.set_partial_acks(receiver_.partial_acks());
   if (std::exchange(owes_damage_notice_, false)) ack.flags |= Header::kSawDamage;
   send_frame(path, ack, bitmap, now);
   receiver_.on_ack_sent();

@@ -55,12 +55,16 @@ class Link final : private Receiver::Replies {
   // Whether the peer has yet to acknowledge something.
   bool in_flight() const { return !window_.empty(); }
   Sequence oldest() const { return window_.begin(); }  // the oldest fragment in flight
+  uint64_t progress() const { return window_.progress(); }
+  bool has_sent_on(PathId path) const { return window_.sent_on(path) != 0; }
   bool backlogged() const { return window_.due() != 0 || send_queue_.has_queue(); }
   // The window can be empty while operations are queued: from an acknowledgement until the next `service`.
   bool unfinished() const { return in_flight() || !requests_.empty() || send_queue_.has_queue(); }
   const SendQueue& send_queue() const { return send_queue_; }
   const PathSelector& paths() const { return selector_; }
   const LossRecovery& recovery() const { return recovery_; }
+  Congestion& congestion() { return congestion_; }
+  const Congestion& congestion() const { return congestion_; }
 
  private:
   // How far one path has got through its present frame.
@@ -85,6 +89,8 @@ class Link final : private Receiver::Replies {
   void note_ack_progress(Time now);
   void send_frame(PathId path, Header& header, ByteView payload, Time now);
   bool transmit(Fragment& fragment, Time now);
+  bool awaits_report();
+  bool ask_about(Fragment& fragment, PathMask& asked, Time now);
   void transmit_due(Time now);
   void send_probe(PathId path, Time now);
   void send_ack(PathId path, std::optional<uint64_t> probe, Time now);
@@ -96,6 +102,7 @@ class Link final : private Receiver::Replies {
   Requests requests_;
   SendQueue send_queue_;
   PathSelector selector_;
+  Congestion congestion_;
   LossRecovery recovery_;
   Receiver receiver_;
   PathMask probed_;  // paths with a probe that has yet to be answered

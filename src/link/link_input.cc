@@ -48,14 +48,15 @@ ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
   measure_round_trip(header, now);
   window_.acknowledge(header.ack);
   shared_.loss.on_report(header.loss_level, now);
+  congestion_.on_frame(header.flags & Header::kCrowded, now);
   // A probe is ignored here, since it may have come over a suspect path that is dead only in the other direction.
   if (header.kind != FrameKind::kProbe)
     selector_.recommend(header.flags & Header::kUseThisPath ? std::optional(path) : std::nullopt);
   // The sender waits for a reply or an acknowledgement, or is sending so much that it will soon wait for its window.
   shared_.urgent |= header.is_request() || (header.flags & Header::kAckNow) || header.length >= kMaxPayload / 2;
 
-  if (bytes.size() < header.length) {
-    parser.payload_bytes = 0;
+  if (bytes.size() < header.length || header.skip != 0) {
+    parser.payload_bytes = header.skipped_bytes();
     parser.bitmap.clear();
     if (header.is_fragment()) receiver_.begin(header);
     return bytes;
@@ -96,6 +97,7 @@ void Link::measure_round_trip(const Header& header, Time now) {
 
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {
   window_.acknowledge(header.ack, bitmap);
+  for (const PartialAck part : header.partial_acks()) window_.acknowledge_part(header.ack + part.ahead, part.bytes);
   if (!bitmap.empty()) recovery_.on_gap(now);
   has_damage_notice_ |= (header.flags & Header::kSawDamage) != 0;
   if (!(header.flags & Header::kProbeAck)) return;

@@ -16,6 +16,9 @@ void LossRecovery::on_path_up(PathId path, bool reliable) {
 }
 
 void LossRecovery::on_path_down(PathId path) {
+  for (Sequence at = window_.begin(); at != window_.end() && paths_[path].reliable; ++at)
+    if (Fragment& fragment = window_[at]; fragment.is_sent_on(path) && fragment.bytes_to_come() > kSmallPayloadBytes)
+      fragment.doubt = Fragment::Doubt::kToAsk;
   resend(path, kNever);
   HALYARD_ASSERT(window_.sent_on(path) == 0);
   paths_[path] = {};
@@ -35,7 +38,7 @@ void LossRecovery::on_sent(const Fragment& fragment, Time now) {
   if (state.timeouts == 0) schedule(state, now + probe_timeout(state, now));
   HALYARD_ASSERT(state.check_at != kNever);  // a path that carries a fragment always has a timer
   if (fragment.transmissions == 1)
-    hedge_budget_ = std::min(kWindowBytes, hedge_budget_ + fragment.header.length / kBytesPerHedgedByte + 1);
+    hedge_budget_ = std::min<int64_t>(kWindowBytes, hedge_budget_ + static_cast<int64_t>(fragment.header.length / kBytesPerHedgedByte) + 1);
 }
 
 bool LossRecovery::has_slow_steps(Time now) const {
@@ -66,6 +69,8 @@ void LossRecovery::on_quiet(Time now, SendProbe send_probe) {
 void LossRecovery::on_probe_ack(PathId path, Time probed_at, Time now) {
   PathState& state = paths_[path];
   state.timeouts = 0;
+  state.is_probed = false;
+  state.copied_at.reset();
   selector_.clear(path);
   all_paths_silent_ = needs_new_path_ = false;
 
@@ -79,9 +84,11 @@ void LossRecovery::on_probe_ack(PathId path, Time probed_at, Time now) {
 
   for (const PathId other : selector_.up()) {
     if (paths_[other].timeouts < kTimeoutsToProbeAllPaths || paths_[other].first_timeout >= probed_at) continue;
-    if (now - paths_[other].first_timeout < transport_.patience(now)) continue;
+    if (now - paths_[other].first_timeout < patience(now) || has_moved(other)) continue;
     selector_.suspect(other, now);
-    hedge(other, probed_at, now - paths_[other].first_timeout < kHedgeWithoutBudgetAfter);
+    const bool is_overdrawn = hedge(other, probed_at, now - paths_[other].first_timeout < kHedgeWithoutBudgetAfter);
+    // A path that is closed is replaced, and a direct one would then be preferred to the relay again.
+    if (is_overdrawn && paths_[other].reliable && !selector_.is_relayed(path)) paths_[other].copied_at = window_.progress();
   }
 }
 
@@ -91,7 +98,7 @@ void LossRecovery::on_gap(Time now) {
   const Fragment& missing = window_[window_.begin()];
   if (missing.state != Fragment::State::kSent || !(missing.header.flags & Header::kInTurn)) return;
   const PathId path = missing.path;
-  if (!paths_[path].reliable || selector_.is_suspect(path) || now - missing.sent < transport_.patience(now)) return;
+  if (!paths_[path].reliable || selector_.is_suspect(path) || now - missing.sent < patience(now)) return;
   for (Sequence at = window_.begin() + 1; at != window_.end(); ++at) {
     const Fragment& later = window_[at];
     const bool has_arrived = later.state == Fragment::State::kArrived || later.state == Fragment::State::kApplied;
@@ -132,10 +139,31 @@ Duration LossRecovery::extra_patience(const PathState& state, Time now) const {
   return state.in_turn && !state.ack_requested && !quiet_pending() ? ack_delay(now) - kMaxAckDelay : 0s;
 }
 
+Duration LossRecovery::patience(Time now) const {
+  return congestion_.holds(now) ? kPatienceUnderCongestion : transport_.patience(now);
+}
+
+// Since its timer last fired. A suspect path is cleared only by an answer.
+bool LossRecovery::has_moved(PathId path) {
+  const PathState& state = paths_[path];
+  return state.reliable && !selector_.is_suspect(path) && delivery_on(path).bytes_acked != state.bytes_acked;
+}
+
+// A probe that can only queue behind another makes no packet, and adds to what the path has to carry. It does make TCP
+// offer again what this machine has dropped. A full link is offered no second probe behind a late fragment.
+bool LossRecovery::is_worth_probing(PathId path, bool is_late, Time now) {
+  if (!paths_[path].reliable) return true;
+  const bool is_congested = congestion_.holds(now);
+  if (!paths_[path].is_probed && !is_congested) return true;
+  const PathStats stats = transport_.stats(path);
+  if (!is_congested) return !stats.unsent || stats.stranded;
+  return !stats.unsent && !(is_late && paths_[path].is_probed && !stats.delivered);
+}
+
 // The kernel knows only of the hop to a relay. Beyond that, nothing but the peer's acknowledgements shows progress.
 PathStats LossRecovery::delivery_on(PathId path) {
   if (!selector_.is_relayed(path)) return transport_.stats(path);
-  return {.in_flight = true, .bytes_acked = window_.begin()};
+  return {.in_flight = true, .bytes_acked = window_.progress()};
 }
 
 void LossRecovery::check(PathId path, Time now, SendProbe send_probe) {
@@ -180,16 +208,17 @@ void LossRecovery::on_timeout(PathId path, const PathStats& stats, Time now, Sen
   state.recheck_at = kNever;
   const bool probe_all = state.timeouts >= kTimeoutsToProbeAllPaths && window_.sent_on(path) != 0;
   for (const PathId each : selector_.up())
-    if (each == path || probe_all) send_probe(each);
+    if ((each == path || probe_all) && is_worth_probing(each, each == path, now)) send_probe(each);
 
   // Bytes in flight to a busy peer are acknowledged by its kernel within the longest acknowledgement delay.
   const bool cannot_deliver =
       stats.retransmitting || ((stats.in_flight || stats.stranded) && now - state.first_timeout > kMaxAckDelay);
-  const bool may_be_slow = now - state.first_timeout < transport_.patience(now);
+  const bool may_be_slow = now - state.first_timeout < patience(now);
   needs_new_path_ |=
       probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_ && !may_be_slow;
   all_paths_silent_ |= probe_all;
-  schedule(state, now + timeouts().backoff(state.timeouts));
+  const Duration least_gap = congestion_.holds(now) ? kProbeGapUnderCongestion : 0s;
+  schedule(state, now + std::max(timeouts().backoff(state.timeouts), least_gap));
 }
 
 Time LossRecovery::oldest_sent(PathId path, Time not_before) const {
@@ -210,15 +239,20 @@ size_t LossRecovery::resend(PathId path, Time sent_before) {
   return before - window_.sent_on(path);
 }
 
-void LossRecovery::hedge(PathId path, Time sent_before, bool within_budget) {
+bool LossRecovery::hedge(PathId path, Time sent_before, bool within_budget) {
+  constexpr int64_t kOverdraft = -int64_t{kMaxPayload};
+  size_t copied = 0;
   for (Sequence at = window_.begin(); at != window_.end() && window_.sent_on(path) != 0; ++at) {
     Fragment& fragment = window_[at];
     if (!fragment.is_sent_on(path) || fragment.sent >= sent_before) continue;
-    if (within_budget && fragment.header.length > hedge_budget_) return;
-    hedge_budget_ -= std::min<size_t>(hedge_budget_, fragment.header.length);
+    const int64_t left = hedge_budget_ - static_cast<int64_t>(fragment.bytes_to_come());
+    if (within_budget && left < kOverdraft) break;
+    hedge_budget_ = std::max(left, kOverdraft);
+    copied += fragment.bytes_to_come();
     shared_.counters.hedges.add();
     window_.mark_due(fragment);
   }
+  return hedge_budget_ < 0 && copied > kSmallPayloadBytes;
 }
 
 void LossRecovery::schedule(PathState& state, Time when) {

@@ -41,13 +41,21 @@ class PathSelector {
   // The peer suspects some other path than this one. Following its advice spares this end a timeout of its own.
   void recommend(std::optional<PathId> path) { recommended_ = path; }
 
-  // The best path with no backlog. If all have one, it returns the best of them if `must`, and otherwise none.
+  // The best path with no backlog. If all have one, it returns the best of them if `must`, and otherwise none. A relay
+  // is no way round a backlog.
   std::optional<PathId> pick(const Transport& transport, bool must) const {
     const auto first = best([](PathId) { return true; });
     if (!first || transport.ready(*first)) return first;
-    const auto other =
-        best([&](PathId path) { return is_suspect(path) == is_suspect(*first) && transport.ready(path); });
+    const auto other = best([&](PathId path) {
+      return is_suspect(path) == is_suspect(*first) && is_relayed(path) <= is_relayed(*first) && transport.ready(path);
+    });
     return other || !must ? other : first;
+  }
+
+  // The same, but never another than the best.
+  std::optional<PathId> pick_best(const Transport& transport, bool must) const {
+    const auto first = best([](PathId) { return true; });
+    return first && (must || transport.ready(*first)) ? first : std::nullopt;
   }
 
   // The best path other than `first` that is neither suspect nor backlogged. There is none while the peer recommends

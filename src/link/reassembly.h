@@ -17,6 +17,7 @@ class Reassembly {
       : header_(header), buffer_(std::move(buffer)), place_(place ? place : buffer_.get()) {}
 
   const Header& header() const { return header_; }
+  size_t received() const { return received_; }
   bool complete() const { return received_ == header_.length; }
   // The payload that has yet to be applied. It is empty if the payload was written straight to its place.
   ByteView buffered() const { return buffer_ ? ByteView(place_, header_.length) : ByteView(); }

@@ -1,5 +1,6 @@
 #include "link/receiver.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/assert.h"
@@ -20,10 +21,12 @@ void Receiver::receive(const Header& header, ByteView payload) {
 void Receiver::begin(const Header& header) {
   if (const Reassembly* open = find(header.sequence)) {
     if (open->header().length != header.length) throw MalformedFrame{"differs from its earlier copy"};
+    if (header.skipped_bytes() > open->received()) throw MalformedFrame{"skips bytes that have not come"};
     ack_now_ = true;
     return;
   }
   if (!is_wanted(header)) return;
+  if (header.skip != 0) throw MalformedFrame{"skips bytes that have not come"};
   std::byte* place = destination(header);
   if (place && window_.fence_passed(header)) {
     reassembling_.emplace_back(header, place, PooledBuffer());
@@ -40,6 +43,7 @@ void Receiver::take(Sequence sequence, size_t offset, ByteView piece) {
   Reassembly* reassembly = find(sequence);
   if (!reassembly) return;
   reassembly->take(offset, piece, target_);
+  has_unacked_part_ = true;
   if (reassembly->complete()) complete(*reassembly);
 }
 
@@ -51,7 +55,20 @@ ByteSpan Receiver::direct_target(Sequence sequence, size_t offset, size_t availa
 void Receiver::placed(Sequence sequence, size_t count) {
   Reassembly& reassembly = *find(sequence);
   reassembly.placed(count);
+  has_unacked_part_ = true;
   if (reassembly.complete()) complete(reassembly);
+}
+
+PartialAcks Receiver::partial_acks() const {
+  const auto order = [](const PartialAck& ack) { return ack.bytes == 0 ? UINT32_MAX : ack.ahead; };
+  PartialAcks acks{};
+  for (const Reassembly& reassembly : reassembling_) {
+    const PartialAck ack{static_cast<uint32_t>(reassembly.header().sequence - window_.next()),
+                         static_cast<uint32_t>(reassembly.received())};
+    PartialAck& newest = *std::ranges::max_element(acks, {}, order);
+    if (order(ack) < order(newest)) newest = ack;
+  }
+  return acks;
 }
 
 void Receiver::discard_reply(Token token) {

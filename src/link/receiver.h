@@ -42,13 +42,15 @@ class Receiver {
   void discard_reply(Token token);
 
   const ReceiveWindow& window() const { return window_; }
-  bool owes_ack() const { return unacked_fragments_ != 0; }
+  // Of the oldest fragments that are incomplete.
+  PartialAcks partial_acks() const;
+  bool owes_ack() const { return unacked_fragments_ != 0 || has_unacked_part_; }
   // A quarter of the window is acknowledged at once, so that the sender never has to wait for room.
   bool owes_ack_now() const {
     return ack_now_ || strip_is_ahead_ || unacked_fragments_ >= kWindowFragments / 4 ||
            unacked_bytes_ >= kWindowBytes / 4;
   }
-  void on_ack_sent() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = strip_is_ahead_ = false; }
+  void on_ack_sent() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = strip_is_ahead_ = has_unacked_part_ = false; }
 
  private:
   bool is_wanted(const Header& header);
@@ -69,6 +71,7 @@ class Receiver {
   size_t buffered_bytes_ = 0;                              // in the buffers of both of those
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
+  bool has_unacked_part_ = false;
   bool ack_now_ = false;
   bool strip_is_ahead_ = false;  // it has left a gap, which the sender has not been told of
   ReceiveWindow window_;

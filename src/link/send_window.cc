@@ -17,6 +17,8 @@ Fragment& SendWindow::push(const Header& header, Stream& stream, OperationId ope
   fragment.header = header;
   fragment.header.sequence = end_++;
   fragment.transmissions = 0;
+  fragment.doubt = Fragment::Doubt::kNone;
+  fragment.arrived = 0;
   fragment.operation_id = operation_id;
   fragment.stream = &stream;
   change(fragment, State::kDue);
@@ -56,6 +58,13 @@ void SendWindow::acknowledge(Sequence ack, ByteView arrived) {
       change(fragment, State::kArrived);
   }
   HALYARD_SLOW_ASSERT(end_ - begin_ > 16 || totals_match_fragments());  // a full window would make tests quadratic
+}
+
+void SendWindow::acknowledge_part(Sequence sequence, uint32_t bytes) {
+  if (bytes == 0 || !holds(sequence)) return;
+  Fragment& fragment = (*this)[sequence];
+  if (bytes >= fragment.header.length) throw MalformedFrame{"acknowledges a part that is too long"};
+  fragment.arrived = std::max(fragment.arrived, bytes);
 }
 
 bool SendWindow::totals_match_fragments() const {

@@ -19,11 +19,16 @@ struct Fragment {
     kApplied,
   };
 
+  // What the peer has of a long fragment whose path has closed is asked, and only the rest is sent again.
+  enum class Doubt : uint8_t { kNone, kToAsk, kAsked };
+
   Header header;
   State state = State::kApplied;
   PathId path = 0;
   uint8_t transmissions = 0;     // stops counting at 2
   bool use_second_path = false;  // for its first transmission: it is the first half of a halved put
+  Doubt doubt = Doubt::kNone;
+  uint32_t arrived = 0;  // the bytes at the start of its payload that the peer has reported
   Time sent;
   OperationId operation_id = 0;
   Stream* stream = nullptr;
@@ -33,6 +38,7 @@ struct Fragment {
   std::array<std::byte, 16> small_copy;
 
   bool is_sent_on(PathId which) const { return state == State::kSent && path == which; }
+  size_t bytes_to_come() const { return header.length - arrived; }
   ByteView payload() const { return {source ? source : small_copy.data(), header.length}; }
 };
 
@@ -45,6 +51,9 @@ class SendWindow {
   bool empty() const { return begin_ == end_; }
   bool holds(Sequence sequence) const { return sequence - begin_ < end_ - begin_; }
   Fragment& operator[](Sequence sequence) { return ring_[sequence & (ring_.size() - 1)]; }
+
+  // Changes whenever the peer is found to have more of the oldest fragment, or all of it.
+  uint64_t progress() const { return begin_ * kMaxPayload + (empty() ? 0 : ring_[begin_ & (ring_.size() - 1)].arrived); }
 
   // Large fragments leave some room free, so that a small put can pass a long one.
   bool has_room(size_t length, bool small) const {
@@ -67,6 +76,7 @@ class SendWindow {
   // Takes in an acknowledgement: every fragment before `ack` has been applied, and `arrived` has a bit for each later
   // one.
   void acknowledge(Sequence ack, ByteView arrived = {});
+  void acknowledge_part(Sequence sequence, uint32_t bytes);
 
  private:
   void change(Fragment& fragment, Fragment::State state);

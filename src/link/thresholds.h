@@ -100,10 +100,26 @@ constexpr int kTimeoutsToOpenPath = 5;
 
 // Copies are limited to one byte in this many, so that they cannot fill a link that is only slow.
 constexpr size_t kBytesPerHedgedByte = 16;
-// A path that is this far behind another is more likely dead than slow, and the limit no longer applies.
+// A path that is this far behind another is more likely dead than slow, and the limit no longer applies. A path whose
+// fragments were copied beyond the limit is closed once the copies get through, so that it does not carry them too.
 constexpr Duration kHedgeWithoutBudgetAfter = 40ms;
 // Fragments in flight after a busy path has closed. A whole window at once could break each new path in turn.
 constexpr size_t kRestartFlightFragments = 32;
+
+// Congestion.
+
+// A link counts as congested for this long after it was last seen to carry a frame slowly, and so many round trips
+// more. What is left of the failure timeout must be enough for a relay to go round a cut of large packets.
+constexpr Duration kCongestionMemory = 800ms;
+constexpr int kRoundTripsOfCongestionMemory = 2;
+// The peer's word that it is crowded holds until its next frame, or this long, in which several probes have been lost.
+constexpr Duration kPeerCrowdedMemory = 3s;
+// Meanwhile a path may deliver nothing for this long, which is four of TCP's retransmissions, before it is given up.
+constexpr Duration kPatienceUnderCongestion = 4s;
+// And probes are this far apart. Their answers spare the failure detector its pings, which cost more.
+constexpr Duration kProbeGapUnderCongestion = 300ms;
+// After a path has broken with a fragment on it, the next is expected to do so too for this long.
+constexpr Duration kBreakMemory = 2s;
 
 // Sending.
 

@@ -36,7 +36,7 @@ using Nonce = std::array<std::byte, 16>;
 
 struct Hello {
   static constexpr uint32_t kMagic = 0x44594c48;  // "HLYD"
-  static constexpr uint8_t kVersion = 5;
+  static constexpr uint8_t kVersion = 6;
 
   uint32_t magic = kMagic;
   uint8_t version = kVersion;

@@ -2,6 +2,8 @@
 
 #include <sys/ioctl.h>
 
+#include <tuple>
+
 #include "base/sanitizer.h"
 #include "path/sockets.h"
 #include "path/tcp_info.h"
@@ -22,6 +24,13 @@ Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const S
 }
 
 void Path::hang_up() const { shutdown(socket_.get(), SHUT_RDWR); }
+
+// Connecting to no address resets the connection, even if a child holds the socket too.
+void Path::abort() const {
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  if (tcp_) std::ignore = connect(socket_.get(), &nowhere, sizeof nowhere);
+  hang_up();
+}
 
 void Path::send(ByteView head, ByteView body, bool borrowed, bool is_still) {
   if (broken_) return;
@@ -208,7 +217,11 @@ Path::Delivery Path::delivery() const {
   if (!tcp_) return {};
   const TcpInfo info(socket_);
   const uint64_t sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
-  return {info.tcpi_bytes_acked, sent - std::min<uint64_t>(sent, info.tcpi_bytes_acked), info.tcpi_rtt * 1us};
+  return {.bytes_acked = info.tcpi_bytes_acked,
+          .bytes_in_flight = sent - std::min<uint64_t>(sent, info.tcpi_bytes_acked),
+          .bytes_unsent = info.tcpi_notsent_bytes + (pending_.size() - sent_),
+          .awaits_reader = info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss,
+          .round_trip = info.tcpi_rtt * 1us};
 }
 
 PathStats Path::stats() const {
@@ -219,6 +232,7 @@ PathStats Path::stats() const {
           .in_flight = info.tcpi_unacked != 0,
           .retransmitting = info.tcpi_lost != 0,
           .stranded = info.stranded(),
+          .unsent = info.tcpi_notsent_bytes != 0,
           .bytes_acked = info.tcpi_bytes_acked,
           .packets = info.tcpi_data_segs_out,
           .retransmissions = info.tcpi_total_retrans,

@@ -21,6 +21,9 @@ class Path {
 
   // Before anything is sent or received: from now on the bytes travel in records. The pool must outlive the path.
   void seal_with(Seals seals, BlockPool& pool) { sealed_ = std::make_unique<SealedStream>(std::move(seals), pool); }
+  void use_short_records(bool on) {
+    if (sealed_) sealed_->use_short_records(on);
+  }
   bool is_sealed() const { return sealed_ != nullptr; }
 
   const Fd& socket() const { return socket_; }
@@ -34,6 +37,8 @@ class Path {
   // Shuts the connection down. Closing would not do if the program had forked, since the child's copy of the descriptor
   // would keep the connection open with nobody reading it.
   void hang_up() const;
+  // The same, but TCP also discards what it has yet to deliver.
+  void abort() const;
 
   // A small frame is buffered until the next flush. A large one is written at once, and whatever the socket does not
   // take is copied. If `borrowed`, a large frame waits for the flush too, and its body must stay unchanged until then.
@@ -88,6 +93,8 @@ class Path {
   struct Delivery {
     uint64_t bytes_acked = 0;
     uint64_t bytes_in_flight = 0;
+    uint64_t bytes_unsent = 0;
+    bool awaits_reader = false;  // the peer's window is closed
     Duration round_trip{};
   };
   Delivery delivery() const;

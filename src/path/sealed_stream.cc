@@ -19,19 +19,25 @@ SealedStream::Buffer SealedStream::take_buffer(size_t bytes) {
 
 ByteSpan SealedStream::seal(ByteView head, ByteView body, bool is_still) {
   size_t left = batch_.size() + head.size() + body.size();
-  const size_t count = round_up(left, kMaxRecordContent) / kMaxRecordContent;
+  const size_t count = (left + most_content_ - 1) / most_content_;
   auto [block, all] = take_buffer(left + count * kRecordOverhead);
   records_ = std::move(block);
-  // The batch and the head always fit in the first record.
   ByteSpan room = all;
-  for (ByteView batch = batch_; left != 0; batch = head = {}) {
-    const size_t content = std::min(left, kMaxRecordContent);
-    const ByteView piece = body.first(content - batch.size() - head.size());
+  for (ByteView batch = batch_; left != 0;) {
+    size_t space = std::min(left, most_content_);
+    left -= space;
+    const auto take_from = [&](ByteView& bytes) {
+      const ByteView taken = bytes.first(std::min(space, bytes.size()));
+      bytes = bytes.subspan(taken.size());
+      space -= taken.size();
+      return taken;
+    };
+    const ByteView of_batch = take_from(batch);
+    const ByteView of_head = take_from(head);
+    const ByteView of_body = take_from(body);
     const ByteSpan record =
-        is_still ? sealer_.seal({batch, head}, room, piece) : sealer_.seal({batch, head, piece}, room);
+        is_still ? sealer_.seal({of_batch, of_head}, room, of_body) : sealer_.seal({of_batch, of_head, of_body}, room);
     room = room.subspan(record.size());
-    body = body.subspan(piece.size());
-    left -= content;
   }
   batch_.clear();
   return all;

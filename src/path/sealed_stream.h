@@ -3,6 +3,7 @@
 #pragma once
 
 #include "path/handshake.h"
+#include "path/thresholds.h"
 #include "seal/record_reader.h"
 
 namespace halyard {
@@ -19,6 +20,8 @@ class SealedStream {
   // `is_still` promises that nobody is changing the body.
   ByteSpan seal(ByteView head, ByteView body, bool is_still);
   void release() { records_.reset(); }
+  // A record counts only once it has arrived whole. Short ones cost more work, and lose less when the path breaks.
+  void use_short_records(bool on) { most_content_ = on ? kShortRecordContent : kMaxRecordContent; }
 
   RecordReader& reader() { return reader_; }
   const RecordReader& reader() const { return reader_; }
@@ -32,6 +35,7 @@ class SealedStream {
   Sealer sealer_;
   RecordReader reader_;
   BlockPool& pool_;
+  size_t most_content_ = kMaxRecordContent;
   Bytes batch_;
   PooledBuffer records_;
 };

@@ -27,6 +27,9 @@ constexpr Duration kStagingFillTime = 10ms;
 // Sends in one io_uring submission. It covers the six neighbours of a halo, with two paths each.
 constexpr size_t kMaxSendsPerBatch = 16;
 
+// What a record carries where paths are slow, or break. It is three packets, and its overhead is 0.6%.
+constexpr size_t kShortRecordContent = 4 * kKiB;
+
 // Receiving.
 
 // One read of a sealed path. It takes three strips whole, and stays in the L2 cache until they have been stored.

@@ -4,6 +4,7 @@ namespace halyard {
 
 bool well_formed(const Header& header) {
   if (header.length > kMaxPayload || header.behind > kWindowFragments) return false;
+  if (header.skip != 0 && (!header.is_fragment() || header.skipped_bytes() >= header.length)) return false;
   if (header.flags & Header::kFetch && (header.kind != FrameKind::kWrite || header.width == 0)) return false;
   const auto are_blocks = [&](uint64_t bytes, uint64_t block) {  // the last test keeps the extent from overflowing
     return block != 0 && bytes != 0 && bytes % block == 0 && header.extra <= (UINT64_MAX / 2) / (bytes / block);

@@ -1,6 +1,9 @@
-// What travels on a path: a fixed header, then `length` bytes of payload. journal/one-sequence.md has the protocol.
+// What travels on a path: a fixed header, then `length` bytes of payload, less those that it says it skips.
+// journal/one-sequence.md has the protocol.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -20,6 +23,8 @@ constexpr size_t kWindowBytes = 4 * kMiB;    // payload not yet known to be appl
 constexpr uint32_t kMaxRequests = 1024;      // gets and fetching atomics that await their replies
 constexpr uint32_t kMaxGather = 64 * kKiB;   // what a get of blocks asks for, which its target must copy
 constexpr Duration kAckDelayUnit = 2us;      // of Header::ack_delay
+constexpr uint32_t kSkipUnit = 1 * kKiB;     // of Header::skip
+static_assert(kMaxPayload / kSkipUnit <= 256);
 
 enum class FrameKind : uint8_t {
   // Fragments: numbered, acknowledged, and applied exactly once.
@@ -31,8 +36,16 @@ enum class FrameKind : uint8_t {
 
   // Not numbered, and never sent again.
   kProbe,  // asks for a kAck at once, on this path
-  kAck,    // the payload has a bit for each fragment from `ack` on, set if it has arrived
+  kAck,    // the payload has a bit for each fragment from `ack` on, set if it has arrived; see also PartialAck
 };
+
+// In a kAck, each of `address`, `word` and `extra` is one of these: how much of an incomplete fragment has arrived. The
+// receiver keeps those bytes whatever becomes of the path, so they need not be sent again.
+struct PartialAck {
+  uint32_t ahead = 0;  // its sequence number, less `ack`
+  uint32_t bytes = 0;  // from the start of its payload; 0 if there is nothing to report
+};
+using PartialAcks = std::array<PartialAck, 3>;
 
 struct Header {
   static constexpr uint8_t kAckNow = 1;  // the sender is waiting, so read promptly and do not hold the acknowledgement
@@ -41,6 +54,7 @@ struct Header {
   static constexpr uint8_t kUseThisPath = 8;  // in any frame: its sender suspects another of this link's paths
   static constexpr uint8_t kSawDamage = 16;   // kAck: its sender has closed a path because of a damaged record
   static constexpr uint8_t kInTurn = 32;      // kWrite: a strip, which should overtake nothing, so report a gap at once
+  static constexpr uint8_t kCrowded = 64;     // in any frame: several of its sender's links are congested
   static constexpr uint8_t kLastOp = 6;
   static constexpr uint16_t kUnknownAckDelay = UINT16_MAX;
 
@@ -55,7 +69,7 @@ struct Header {
   uint16_t behind = 0;     // a fence: unless 0, apply this only after all fragments up to `sequence - behind`
   Token token = 0;         // chosen by whoever sends a request, and returned in its reply
   uint8_t loss_level = 0;  // in every frame: its sender's estimate of packet loss, as a LossEstimator::Level
-  uint8_t reserved = 0;
+  uint8_t skip = 0;        // a fragment: the frame leaves out so many kSkipUnit at the start of the payload
   uint64_t address = 0;  // in the receiver's memory: a region in the top byte, and an offset
   uint64_t word = 0;     // kWrite: the address of the signal or atomic word
   uint64_t operand = 0;  // kWrite: the update's operand; kProbe: the sender's clock; others as above
@@ -63,6 +77,15 @@ struct Header {
 
   bool is_fragment() const { return kind < FrameKind::kProbe; }
   bool is_request() const { return kind == FrameKind::kGet || (flags & kFetch); }
+  uint32_t skipped_bytes() const { return skip * kSkipUnit; }
+
+  PartialAcks partial_acks() const { return std::bit_cast<PartialAcks>(std::array{address, word, extra}); }
+  void set_partial_acks(const PartialAcks& acks) {
+    const auto fields = std::bit_cast<std::array<uint64_t, 3>>(acks);
+    address = fields[0];
+    word = fields[1];
+    extra = fields[2];
+  }
 };
 static_assert(sizeof(Header) == 64);
 

@@ -1,7 +1,7 @@
 # A small share of campaign.py. These hold real processes to the 3 s, so each claims more cores than its load needs.
 find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
 
-foreach(program dies_in_init first_contact late_caller new_partners ping_pong shots sides stream)
+foreach(program bulk dies_in_init first_contact late_caller new_partners ping_pong shots sides stream)
   add_executable(faults_${program} ${program}.c)
   target_link_libraries(faults_${program} PRIVATE halyard)
 endforeach()

@@ -74,6 +74,7 @@ class Victim final : private Transport, private Target {
     header.token = script_.number();
     header.ack_delay = script_.number();
     header.loss_level = script_.take();
+    header.skip = header.flags & 128 ? header.loss_level : 0;
     for (uint64_t* field : {&header.address, &header.word, &header.operand, &header.extra}) *field = script_.number();
 
     Bytes frame(bytes_of(header).begin(), bytes_of(header).end());

@@ -16,23 +16,28 @@ class Staging final : private BufferPoolOwner {
   PooledBuffer take(size_t bytes) {
     if (blocks_.size() == 6) return {};
     PooledBuffer block(new std::byte[bytes], {this, bytes});
-    blocks_.emplace(block.get(), std::make_shared<bool>(false));
+    blocks_.emplace(block.get() + bytes, Block{block.get(), std::make_shared<bool>(false)});
     return block;
   }
 
   // Null for any other memory.
   Reused fate_of(const std::byte* payload) const {
-    const auto found = blocks_.find(payload);
-    return found == blocks_.end() ? nullptr : found->second;
+    const auto found = blocks_.upper_bound(payload);
+    return found == blocks_.end() || std::less()(payload, found->second.start) ? nullptr : found->second.reused;
   }
 
  private:
-  void give_back(std::byte* block, size_t /*bytes*/) override {
-    *blocks_.extract(block).mapped() = true;
+  struct Block {
+    const std::byte* start;
+    Reused reused;
+  };
+
+  void give_back(std::byte* block, size_t bytes) override {
+    *blocks_.extract(block + bytes).mapped().reused = true;
     delete[] block;
   }
 
-  std::map<const std::byte*, Reused> blocks_;
+  std::map<const std::byte*, Block> blocks_;  // by their ends
 };
 
 }  // namespace halyard::sim

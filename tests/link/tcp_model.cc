@@ -30,6 +30,7 @@ PathStats TcpModel::stats(int end) const {
   stats.in_flight = !own.unacked.empty();
   stats.retransmitting = std::ranges::any_of(
       own.unacked, [](const Segment& each) { return !each.sacked && (each.lost || each.retransmitted); });
+  stats.unsent = own.next < own.written;
   stats.min_round_trip = 2 * latency_;
   stats.packet_bytes = segment_bytes();
   return stats;
