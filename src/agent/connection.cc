@@ -101,7 +101,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, std::optional<
   Path path(std::move(socket), tcp, shared_.settings, salt, shared_.path_shared.staging);
   if (seals) path.seal_with(std::move(*seals), shared_.path_shared.records);
   paths_.add(std::move(path), order, link_, !shared_.settings.impairment.any(), now);
-  note_detour();
+  note_detour(now);
   paths_.throttle(throttled_);
   if (shared_.link_shared.loss.heavy()) paths_.tune_for_loss();
 }
@@ -129,7 +129,9 @@ void Connection::close_paths() {
 void Connection::review_paths(Time now) {
   combiner_.release_memory();
   paths_.follow_delivery(link_, stuck_since(), now);
-  note_detour();
+  note_detour(now);
+  end_needless_calls(now);
+  paths_.close_superseded(link_, now);
   const Time long_ago = now - (is_congested(now) ? 2 * kPatienceUnderCongestion : thresholds::kPathIdleTimeout);
   for (const PathId path : paths_.open()) {
     size_t better = 0;
@@ -180,18 +182,42 @@ void Connection::follow_relays(Time now) {
     if (link_.paths().is_relayed(path)) relay_busy_at_ = std::max(relay_busy_at_, paths_.bulk_delivered_at(path));
 }
 
-// A relay that was called in a stall is no detour once a direct path has delivered bulk again.
-void Connection::note_detour() {
-  link_.congestion().set_detour(direct_paths() != paths_.open() && paths_.delivered_directly_at() < relay_opened_at_);
+// When the peer's kernel last sent anything on a direct path.
+Time Connection::last_heard_directly(Time now) const {
+  Time latest{};
+  for (const PathId path : direct_paths()) latest = std::max(latest, now - paths_.host_silence(path));
+  return latest;
+}
+
+// On a full link two probes may have to be sent, and wait in its queue, before one is answered.
+Duration Connection::silence_of_a_cut_on_a_full_link() const {
+  return thresholds::kRelayAfterSilence + 2 * kProbeGapUnderCongestion + link_.congestion().round_trip();
+}
+
+void Connection::note_detour(Time now) {
+  link_.congestion().set_detour(direct_paths() != paths_.open() &&
+                                last_heard_directly(now) < now - silence_of_a_cut_on_a_full_link());
+}
+
+// The first moments of congestion look like a cut, and draw calls that are of no use once it is known.
+void Connection::end_needless_calls(Time now) {
+  if (connecting_ + relay_connecting_ == 0 || !link_.congestion().is_slow(now)) return;
+  if (static_cast<size_t>(direct_paths().count()) < wanted_paths_ ||
+      host_last_heard(now) < now - thresholds::kReviewPeriod)
+    return;
+  shared_.owner.cancel_connects(*this);
+  connecting_ = relay_connecting_ = 0;
+  failed_connects_ = 0;
 }
 
 // Probes and small fragments would keep a relayed path from ever being idle.
 void Connection::leave_relays(Time now) {
   const Time lately = now - thresholds::kReviewPeriod;
-  const bool is_moving = stuck_since() >= lately || paths_.delivered_directly_at() >= lately;
-  if (now < relay_opened_at_ + thresholds::kPathIdleTimeout || !is_moving || damage_.is_recent(now)) return;
-  bool works = false;
-  for (const PathId path : direct_paths()) works |= !link_.paths().is_suspect(path) && paths_.last_used(path) >= lately;
+  if (direct_paths() == paths_.open() || damage_.is_recent(now)) return;
+  bool works = is_congested(now) && last_heard_directly(now) > relay_opened_at_;
+  if (now >= relay_opened_at_ + thresholds::kPathIdleTimeout && stuck_since() >= lately)
+    for (const PathId path : direct_paths())
+      works |= !link_.paths().is_suspect(path) && paths_.last_used(path) >= lately;
   for (const PathId path : paths_.open())
     if (works && link_.paths().is_relayed(path)) paths_.close(path, link_);
 }
@@ -199,8 +225,7 @@ void Connection::leave_relays(Time now) {
 // The link asks for a new path after some round trips, which behind a full queue leaves a relay no time before the
 // verdict. A queue alone seldom keeps every packet of the peer's machine away for this long.
 bool Connection::is_unanswered_behind_a_queue(Time now) const {
-  const Duration allowance = is_congested(now) ? 2 * kProbeGapUnderCongestion + link_.congestion().round_trip() : 0s;
-  const Time lately = now - thresholds::kRelayAfterSilence - allowance;
+  const Time lately = now - (is_congested(now) ? silence_of_a_cut_on_a_full_link() : thresholds::kRelayAfterSilence);
   return stuck_since() < lately && !throttled_ && relay_connect_at_ == kNever && direct_paths() == paths_.open() &&
          (timing_out() || has_waited_for_ack(thresholds::kRelayAfterSilence, now)) && host_last_heard(now) < lately;
 }
@@ -222,7 +247,7 @@ void Connection::service(Time now) {
   if (holds_batch()) batching_.on_batch_sent(shared_.burst, held_since_, now);
   held_since_ = kNever;
   note_progress(now);
-  paths_.close_superseded(link_);
+  paths_.close_superseded(link_, now);
   do {
     paths_.size_records(link_, now);
     link_.service(now);
@@ -242,10 +267,8 @@ Time Connection::due() const {
 }
 
 Time Connection::host_last_heard(Time now) const {
-  const PathMask direct = direct_paths();
-  Time latest = direct == paths_.open() && relay_opened_at_ < stuck_since() ? last_heard() : Time();
-  for (const PathId path : direct) latest = std::max(latest, now - paths_.host_silence(path));
-  return latest;
+  const bool all_were_direct = direct_paths() == paths_.open() && relay_opened_at_ < stuck_since();
+  return std::max(all_were_direct ? last_heard() : Time(), last_heard_directly(now));
 }
 
 bool Connection::timing_out() const {
@@ -271,10 +294,10 @@ bool Connection::lacks_path() const {
   return paths_.count() == 0 ? opening_ || link_.in_flight() : link_.in_flight() && link_.recovery().needs_new_path();
 }
 
-// A route that drops only large packets answers every call.
+// A route that drops only large packets answers every call. So does a full queue, which takes a moment to be known.
 bool Connection::new_paths_are_in_vain(Time now) const {
-  return std::max(stalled_since(), paths_.delivered_directly_at()) < replaced_at_ && !is_congested(now) &&
-         direct_paths() == paths_.open();
+  return std::max(stalled_since(), paths_.delivered_directly_at()) < replaced_at_ &&
+         stalled_since() < now - thresholds::kRelayAfter && !is_congested(now) && direct_paths() == paths_.open();
 }
 
 // A closed path is replaced only when there is something to send, so either end may close idle ones. Only the lower

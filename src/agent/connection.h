@@ -23,6 +23,8 @@ class Connection final : private Poller::Handler, private Target {
     virtual ConnectResult start_connect(const Connection& connection, uint16_t ordinal) = 0;
     // Returns whether it has started a call. It need not, as when there is no relay or the peer is only busy.
     virtual bool start_relayed_connect(const Connection& /*connection*/, uint16_t /*ordinal*/) { return false; }
+    // Of both kinds. The connection is told of no outcome.
+    virtual void cancel_connects(const Connection& /*connection*/) {}
     virtual void needs_service(Connection& connection) = 0;
 
    protected:
@@ -87,6 +89,10 @@ class Connection final : private Poller::Handler, private Target {
   Time stuck_since() const { return link_.in_flight() ? unacked_since_ : kNever; }
   // Since when the peer has confirmed no further byte of that fragment.
   Time stalled_since() const { return std::max(stuck_since(), progressed_at_); }
+  Time delivered_directly_at() const { return paths_.delivered_directly_at(); }
+  bool is_congested(Time now) const { return link_.congestion().holds(now); }
+  // Its next service sends a frame, which tells the peer that this process is crowded.
+  void report_crowding() { link_.owe_ack(); }
   const DamageRun& damage() const { return damage_; }
   // When data last moved to or from a relay, which explains why an acknowledgement is late.
   Time relay_busy_at() const { return relay_busy_at_; }
@@ -124,9 +130,11 @@ class Connection final : private Poller::Handler, private Target {
   PathMask direct_paths() const;
   bool lacks_path() const;
   bool new_paths_are_in_vain(Time now) const;
-  bool is_congested(Time now) const { return link_.congestion().holds(now); }
   void note_progress(Time now);
-  void note_detour();
+  Time last_heard_directly(Time now) const;
+  Duration silence_of_a_cut_on_a_full_link() const;
+  void note_detour(Time now);
+  void end_needless_calls(Time now);
   void note_damage(Time now);
   bool is_cut_by_damage(Time now) const { return damage_.blocks_since(stalled_since(), now) != kNever; }
   bool wants_path(Time now) const;

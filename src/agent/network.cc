@@ -215,10 +215,17 @@ void Network::call_back_unanswered(Time now) {
   }
 }
 
+// The peers are told at once. To one whose first packets have all been dropped, a full link looks like a cut.
 void Network::find_crowding(Time now) {
   int slow = 0;
   for_each_active([&](const Connection& each) { slow += each.link().congestion().is_slow(now); });
   link_shared_.crowded = slow >= thresholds::kSlowForCrowding;
+  if (!link_shared_.crowded || std::exchange(crowded_at_, now) > now - kPeerCrowdedMemory) return;
+  for (const auto& entry : entries_) {
+    if (!entry || entry->connection.path_count() == 0) continue;
+    entry->connection.report_crowding();
+    needs_service(entry->connection);
+  }
 }
 
 // Hundreds of paths may share one network link. If all of them keep sending into its full queue, it drops nearly
@@ -255,7 +262,11 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const Time since = awaits_path ? std::max(entry.path_awaited_since, now - setup_.settings.startup_timeout / 2)
                                  : connection.stalled_since();
   const ContactDeadlines grace = awaits_path || !ever_heard ? entry.first_contact : ContactDeadlines();
-  const Time owed = std::max({since, grace.whatever_the_cause - timeout, connection.relay_busy_at() - timeout / 4});
+  // A record on a slow path may take longer than the start-up timeout. The peer is still reminded meanwhile.
+  const Time owed = std::max({since, grace.whatever_the_cause - timeout, connection.relay_busy_at() - timeout / 4,
+                              connection.delivered_directly_at() - timeout});
+  Time& delivered_at = delivered_at_.try_emplace(connection.endpoint().host, kLongAgo).first->second;
+  delivered_at = std::max(delivered_at, connection.delivered_directly_at() - kReviewPeriod);
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
   const Time damaged = connection.damage().blocks_since(since, now);
   if (connection.damage().is_habitual()) warn_of_damage(connection);
@@ -263,7 +274,7 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
     backlogs.push_back({connection.peer(), connection.endpoint(), owed, connection.host_last_heard(now),
                         connect_timing_out || connection.timing_out(),
                         connection.has_waited_for_ack(thresholds::ping_after(timeout), now), grace.on_a_slow_route,
-                        damaged});
+                        damaged, delivered_at, connection.is_congested(now)});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.detector.heard(connection.peer(), connection.last_heard());
   if (now - entry.monitoring_renewed_at >= thresholds::kMonitoringRenewal) {

@@ -2,6 +2,7 @@
 // their progress to the failure detector. The event loop's lock guards all of it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -104,6 +105,9 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
 
   Connection::ConnectResult start_connect(const Connection& connection, uint16_t ordinal) override;
   bool start_relayed_connect(const Connection& connection, uint16_t ordinal) override;
+  void cancel_connects(const Connection& connection) override {
+    connection_manager_.cancel_connects(connection.peer().rank);
+  }
   void needs_service(Connection& connection) override;
   void on_path(const Hello& hello, Fd& socket, bool tcp, std::optional<Seals> seals) override;
   std::optional<uint32_t> on_attach(Identity writer, pid_t pid) override;
@@ -145,10 +149,12 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   std::vector<Connection*> batched_;
   std::vector<Path*> dirty_;  // the paths of `batched_`, during `submit`
   std::set<Rank> attaching_;
+  std::map<HostIndex, Time> delivered_at_;  // see Backlog::large_packets_came
   std::set<HostIndex> warned_of_damage_;
   Time due_ = kNever;    // no active connection is due sooner
   Time due_found_at_{};  // when that was last exact
   Time review_at_ = kNever;
+  Time crowded_at_ = kLongAgo;
   Time overloaded_until_{};
   Time shortage_since_ = kNever;  // of descriptors
   Time shortage_met_at_ = kLongAgo;

@@ -37,10 +37,12 @@ void PathSet::close(PathId path, Link& link) {
   link.on_path_down(path);
 }
 
-void PathSet::close_superseded(Link& link) {
+// Not at once: where nothing gets through, the failure detector must see TCP time out.
+void PathSet::close_superseded(Link& link, Time now) {
   for (const PathId path : open_) {
-    if (!link.recovery().has_been_copied(path)) continue;
-    if (link.recovery().is_superseded(path) && count() > 1) close(path, link);
+    if (!link.recovery().has_been_copied(path) || count() == 1) continue;
+    const bool bytes_pass = link.congestion().holds(now) || delivered_directly_at_ > now - thresholds::kReviewPeriod;
+    if (bytes_pass || link.recovery().is_superseded(path)) close(path, link);
   }
 }
 

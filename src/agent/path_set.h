@@ -45,7 +45,7 @@ class PathSet final : public Transport {
   // What the path has yet to deliver of its fragments is discarded, since the link sends it again.
   void close(PathId path, Link& link);
   // Closes the paths that would only deliver what another is delivering.
-  void close_superseded(Link& link);
+  void close_superseded(Link& link, Time now);
   // Gives the paths short records while they are slow, or have lately broken or been passed over.
   void size_records(const Link& link, Time now);
   // Returns true if it closed the path because of a damaged record.

@@ -30,8 +30,8 @@ void SizeComparison::choose(std::span<const Backlog> backlogs, bool congested, T
   if (target_ && !is_listed(target_->peer)) stop(now);
   if (target_ || now < next_trial_ || backlogs.empty()) return;
   const auto waiting_since = [&](const Backlog& each) {
-    const bool is_suspect =
-        (congested || each.timing_out || each.tcp_is_overdue) && !same_machine(each.endpoint, mine_);
+    const bool is_suspect = (congested || each.timing_out || each.tcp_is_overdue) &&
+                            !same_machine(each.endpoint, mine_) && each.large_packets_came < now - ping_after(timeout_);
     return is_suspect ? std::max(each.owed_since, compared_at_[each.peer]) : kNever;
   };
   const Backlog& next = *std::ranges::min_element(backlogs, {}, waiting_since);

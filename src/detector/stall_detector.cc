@@ -36,7 +36,7 @@ Stall StallDetector::examine(const Backlog& backlog, bool may_have_paused, Time 
 
   // Some networks pass small packets and drop large ones. So while TCP is timing out, only a full-size ping counts.
   // Congestion explains the timeouts, though, and a congested link is sent full-size pings only now and then.
-  const Time carried = std::max(owed, found.carried);
+  const Time carried = std::max({owed, found.carried, backlog.large_packets_came});
   const bool full_size = full ? carried < now - settings_.startup_timeout / 2 : backlog.timing_out;
   if ((full_size ? carried : heard) >= doubtful) {
     probe.pause();
@@ -47,16 +47,17 @@ Stall StallDetector::examine(const Backlog& backlog, bool may_have_paused, Time 
 
   // Elapsed time alone is not evidence, since this process may have had too little processor time to send pings.
   const Time asked = found.began - silence_before_pings(timeout);
-  if (loses_large_packets(rank, now)) return {std::max(carried, asked), now};
+  if (loses_large_packets(backlog, now)) return {std::max(carried, asked), now};
   if (const Time proven = proven_from(probe.run(), machine, now); proven != kNever)
     return {std::max(heard, asked), proven};
   const Time proven = proven_from(machine.run, machine, now);
   return {std::max({heard, asked, proven == kNever ? now - timeout : machine.connected}), proven};
 }
 
-bool StallDetector::loses_large_packets(Rank rank, Time now) const {
-  const auto probe = probes_.find(rank);
-  return probe != probes_.end() && probe->second.full_size_sent() >= kPingsForLargePacketCut && !is_congested(now);
+bool StallDetector::loses_large_packets(const Backlog& backlog, Time now) const {
+  const auto probe = probes_.find(backlog.peer.rank);
+  return probe != probes_.end() && probe->second.full_size_sent() >= kPingsForLargePacketCut && !is_congested(now) &&
+         !backlog.is_congested;
 }
 
 void StallDetector::forget(Rank rank) {

@@ -21,7 +21,7 @@ class StallDetector {
   Stall examine(const Backlog& backlog, bool may_have_paused, Time now);
   void forget(Rank rank);
   // Whether enough pings to that peer have connected, and then lost their full-size packet.
-  bool loses_large_packets(Rank rank, Time now) const;
+  bool loses_large_packets(const Backlog& backlog, Time now) const;
   Time congested_until() const { return congested_ + memory(); }
 
   Time due() const { return due_; }

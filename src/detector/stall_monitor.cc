@@ -68,8 +68,7 @@ void StallMonitor::review(Membership& membership, Time now) {
     if (stall.since >= now - failure_timeout_ / 2) continue;
     membership.stalled(backlog.peer, stall, now);
     stalled_.insert(backlog.peer);
-    if (mtu_mismatch_ == kNoRank &&
-        (compared.proven_from != kNever || detector_.loses_large_packets(backlog.peer.rank, now)))
+    if (mtu_mismatch_ == kNoRank && (compared.proven_from != kNever || detector_.loses_large_packets(backlog, now)))
       mtu_mismatch_ = backlog.peer.rank;
   }
   const bool congested = now < detector_.congested_until();

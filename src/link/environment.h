@@ -65,7 +65,7 @@ struct LinkShared {
   BlockPool blocks;
   LossEstimator loss;
   bool crowded = false;  // several of them are slow, so this host's own link is probably full; the agent sets this
-  bool urgent = false;  // a peer is waiting for this process to read or to send; the agent reads and clears this
+  bool urgent = false;   // a peer is waiting for this process to read or to send; the agent reads and clears this
 };
 
 }  // namespace halyard

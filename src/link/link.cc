@@ -123,7 +123,8 @@ bool Link::transmit(Fragment& fragment, Time now) {
   if (!is_small && awaits_report()) return false;
   const bool must = is_small || window_.none_sent() || is_overtaken;
   // On a full link a second path gains nothing for bulk, and is better kept free for probes.
-  auto path = !is_small && congestion_.holds(now) ? selector_.pick_best(transport_, must) : selector_.pick(transport_, must);
+  auto path =
+      !is_small && congestion_.holds(now) ? selector_.pick_best(transport_, must) : selector_.pick(transport_, must);
   if (!path) return false;
   if (std::exchange(fragment.use_second_path, false)) path = selector_.second_best(transport_, *path).value_or(*path);
 

@@ -48,6 +48,9 @@ class Link final : private Receiver::Replies {
   // Whether the peer has said so since this was last asked.
   bool take_damage_notice() { return std::exchange(has_damage_notice_, false); }
 
+  // The next `service` sends an acknowledgement, for the sake of the news that every frame carries.
+  void owe_ack() { ack_due_ = Time(); }
+
   // Sends whatever has become due. Call it after a batch of the calls above, when a path drains, and at `due()`.
   void service(Time now);
   Time due() const { return send_queue_.paused() ? Time() : std::min(ack_due_, recovery_.due()); }

@@ -92,7 +92,10 @@ void Link::measure_round_trip(const Header& header, Time now) {
   if (!window_.holds(header.ack - 1) || header.ack_delay == Header::kUnknownAckDelay) return;
   const Fragment& newest = window_[header.ack - 1];
   if (newest.state != Fragment::State::kSent || newest.transmissions != 1) return;
-  recovery_.on_round_trip(std::max(now - newest.sent - header.ack_delay * kAckDelayUnit, Duration::zero()));
+  const Duration sample = std::max(now - newest.sent - header.ack_delay * kAckDelayUnit, Duration::zero());
+  recovery_.on_round_trip(sample);
+  if (newest.header.length > kSmallPayloadBytes && sample <= recovery_.rtt().minimum() + kPromptFragment)
+    congestion_.on_prompt_fragment(now);
 }
 
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {

@@ -38,7 +38,8 @@ void LossRecovery::on_sent(const Fragment& fragment, Time now) {
   if (state.timeouts == 0) schedule(state, now + probe_timeout(state, now));
   HALYARD_ASSERT(state.check_at != kNever);  // a path that carries a fragment always has a timer
   if (fragment.transmissions == 1)
-    hedge_budget_ = std::min<int64_t>(kWindowBytes, hedge_budget_ + static_cast<int64_t>(fragment.header.length / kBytesPerHedgedByte) + 1);
+    hedge_budget_ = std::min<int64_t>(
+        kWindowBytes, hedge_budget_ + static_cast<int64_t>(fragment.header.length / kBytesPerHedgedByte) + 1);
 }
 
 bool LossRecovery::has_slow_steps(Time now) const {
@@ -88,7 +89,8 @@ void LossRecovery::on_probe_ack(PathId path, Time probed_at, Time now) {
     selector_.suspect(other, now);
     const bool is_overdrawn = hedge(other, probed_at, now - paths_[other].first_timeout < kHedgeWithoutBudgetAfter);
     // A path that is closed is replaced, and a direct one would then be preferred to the relay again.
-    if (is_overdrawn && paths_[other].reliable && !selector_.is_relayed(path)) paths_[other].copied_at = window_.progress();
+    if (is_overdrawn && paths_[other].reliable && !selector_.is_relayed(path))
+      paths_[other].copied_at = window_.progress();
   }
 }
 
@@ -197,6 +199,7 @@ void LossRecovery::check(PathId path, Time now, SendProbe send_probe) {
     }
   } else if (state.reliable && moved) {
     state.timeouts = 0;
+    needs_new_path_ = false;
     if (now < overdue) return schedule(state, now + probe_timeout(state, now));
   }
   on_timeout(path, stats, now, send_probe);
@@ -214,8 +217,8 @@ void LossRecovery::on_timeout(PathId path, const PathStats& stats, Time now, Sen
   const bool cannot_deliver =
       stats.retransmitting || ((stats.in_flight || stats.stranded) && now - state.first_timeout > kMaxAckDelay);
   const bool may_be_slow = now - state.first_timeout < patience(now);
-  needs_new_path_ |=
-      probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_ && !may_be_slow;
+  needs_new_path_ |= probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_;
+  needs_new_path_ &= !may_be_slow;
   all_paths_silent_ |= probe_all;
   const Duration least_gap = congestion_.holds(now) ? kProbeGapUnderCongestion : 0s;
   schedule(state, now + std::max(timeouts().backoff(state.timeouts), least_gap));

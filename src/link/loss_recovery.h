@@ -32,8 +32,14 @@ class LossRecovery {
  public:
   using SendProbe = FunctionRef<void(PathId)>;
 
-  LossRecovery(SendWindow& window, PathSelector& selector, const Congestion& congestion, Transport& transport, LinkShared& shared)
-      : window_(window), selector_(selector), congestion_(congestion), transport_(transport), shared_(shared), quiet_end_(window.end()) {}
+  LossRecovery(SendWindow& window, PathSelector& selector, const Congestion& congestion, Transport& transport,
+               LinkShared& shared)
+      : window_(window),
+        selector_(selector),
+        congestion_(congestion),
+        transport_(transport),
+        shared_(shared),
+        quiet_end_(window.end()) {}
 
   // A path that is not `reliable` can drop or reorder frames and stay up.
   void on_path_up(PathId path, bool reliable);
@@ -53,7 +59,9 @@ class LossRecovery {
   // Whether some path cannot deliver and no other answers. Only a new connection can then beat TCP's own timer.
   bool needs_new_path() const { return needs_new_path_; }
   // Whether the path holds much that has been copied to another, where it is now getting through. It should be closed.
-  bool is_superseded(PathId path) const { return paths_[path].copied_at && *paths_[path].copied_at != window_.progress(); }
+  bool is_superseded(PathId path) const {
+    return paths_[path].copied_at && *paths_[path].copied_at != window_.progress();
+  }
   bool has_been_copied(PathId path) const { return paths_[path].copied_at.has_value(); }
   bool has_long_fragments() const { return packets_per_fragment_ >= kPacketsForPromptAck; }
   const RttEstimator& rtt() const { return rtt_; }
@@ -88,7 +96,7 @@ class LossRecovery {
     Time delivered_before{};   // what was sent before this has reached the peer's kernel
     Time recheck_at = kNever;  // a probe has overtaken a fragment, and another must follow by then
     Time checked_at{};
-    uint64_t bytes_acked = 0;  // as of `checked_at`
+    uint64_t bytes_acked = 0;           // as of `checked_at`
     std::optional<uint64_t> copied_at;  // the window's progress when its fragments were hedged beyond the budget
     LossSampler sampler;
     uint64_t fragments_since_sample = 0;
@@ -120,8 +128,8 @@ class LossRecovery {
   bool reliable_ = true;             // of the newest path
   StepPace pace_;
   Time due_ = kNever;
-  Sequence quiet_end_;  // a quiet waits for the fragments before this
-  int64_t hedge_budget_ = 0;  // in bytes; it may be overdrawn by one fragment
+  Sequence quiet_end_;             // a quiet waits for the fragments before this
+  int64_t hedge_budget_ = 0;       // in bytes; it may be overdrawn by one fragment
   bool all_paths_silent_ = false;  // every path has been probed, and since then none has answered or come up
   bool needs_new_path_ = false;
   std::array<PathState, kMaxPaths> paths_;

@@ -50,7 +50,9 @@ class Receiver {
     return ack_now_ || strip_is_ahead_ || unacked_fragments_ >= kWindowFragments / 4 ||
            unacked_bytes_ >= kWindowBytes / 4;
   }
-  void on_ack_sent() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = strip_is_ahead_ = has_unacked_part_ = false; }
+  void on_ack_sent() {
+    unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = strip_is_ahead_ = has_unacked_part_ = false;
+  }
 
  private:
   bool is_wanted(const Header& header);

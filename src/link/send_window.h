@@ -53,7 +53,9 @@ class SendWindow {
   Fragment& operator[](Sequence sequence) { return ring_[sequence & (ring_.size() - 1)]; }
 
   // Changes whenever the peer is found to have more of the oldest fragment, or all of it.
-  uint64_t progress() const { return begin_ * kMaxPayload + (empty() ? 0 : ring_[begin_ & (ring_.size() - 1)].arrived); }
+  uint64_t progress() const {
+    return begin_ * kMaxPayload + (empty() ? 0 : ring_[begin_ & (ring_.size() - 1)].arrived);
+  }
 
   // Large fragments leave some room free, so that a small put can pass a long one.
   bool has_room(size_t length, bool small) const {

@@ -114,7 +114,12 @@ constexpr Duration kCongestionMemory = 800ms;
 constexpr int kRoundTripsOfCongestionMemory = 2;
 // The peer's word that it is crowded holds until its next frame, or this long, in which several probes have been lost.
 constexpr Duration kPeerCrowdedMemory = 3s;
-// Meanwhile a path may deliver nothing for this long, which is four of TCP's retransmissions, before it is given up.
+// A long fragment whose round trip exceeds the minimum by no more than this shows that the link is not congested...
+constexpr Duration kPromptFragment = 40ms;
+// ...for this long, which outlasts nearly all the stalls of 5% random loss.
+constexpr Duration kPromptMemory = 500ms;
+// Under congestion a path may deliver nothing for this long, which is four of TCP's retransmissions, before it is given
+// up.
 constexpr Duration kPatienceUnderCongestion = 4s;
 // And probes are this far apart. Their answers spare the failure detector its pings, which cost more.
 constexpr Duration kProbeGapUnderCongestion = 300ms;

@@ -70,10 +70,10 @@ struct Header {
   Token token = 0;         // chosen by whoever sends a request, and returned in its reply
   uint8_t loss_level = 0;  // in every frame: its sender's estimate of packet loss, as a LossEstimator::Level
   uint8_t skip = 0;        // a fragment: the frame leaves out so many kSkipUnit at the start of the payload
-  uint64_t address = 0;  // in the receiver's memory: a region in the top byte, and an offset
-  uint64_t word = 0;     // kWrite: the address of the signal or atomic word
-  uint64_t operand = 0;  // kWrite: the update's operand; kProbe: the sender's clock; others as above
-  uint64_t extra = 0;    // kWrite: what a compare-and-swap expects
+  uint64_t address = 0;    // in the receiver's memory: a region in the top byte, and an offset
+  uint64_t word = 0;       // kWrite: the address of the signal or atomic word
+  uint64_t operand = 0;    // kWrite: the update's operand; kProbe: the sender's clock; others as above
+  uint64_t extra = 0;      // kWrite: what a compare-and-swap expects
 
   bool is_fragment() const { return kind < FrameKind::kProbe; }
   bool is_request() const { return kind == FrameKind::kGet || (flags & kFetch); }

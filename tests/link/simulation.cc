@@ -14,7 +14,9 @@ class Simulation {
       : world_(seed, first_sequence(seed)),
         programs_{{{world_, 0}, {world_, 1}}},
         tcp_(variation.tcp),
-        relays_(variation.relays) {
+        relays_(variation.relays),
+        congestion_(variation.congestion) {
+    world_.closes_superseded_paths = variation.congestion;
     world_.quiets_fail = variation.quiets_fail;
     world_.puts_are_strips = variation.strips;
     for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);
@@ -38,6 +40,7 @@ class Simulation {
     world_.run_for(2s);
     world_.checker.check_untouched();
     for (const int side : {0, 1}) add_to(totals, world_.side(side).counters());
+    totals.resumed += world_.side(0).resumed + world_.side(1).resumed;
   }
 
  private:
@@ -107,6 +110,7 @@ class Simulation {
   void inject_fault() {
     const int side = static_cast<int>(dice_.below(2));
     const Duration span = dice_.up_to(dice_.one_of<Duration>({200us, 20ms, 500ms}));
+    if (congestion_ && dice_.chance(0.2)) return congest(world_.side(side), span);
     if (dice_.chance(0.15)) return open_path();
     if (dice_.chance(0.1)) return void(world_.side(side).paused_until = world_.now + span);
     if (dice_.chance(0.1)) return void(world_.side(side).mailbox_full ^= true);
@@ -119,6 +123,12 @@ class Simulation {
     const Time until = dice_.chance(0.25) ? kNever : world_.now + span;
     cut(path, side, until);
     if (dice_.chance(0.5)) cut(path, 1 - side, until);
+  }
+
+  // The evidence may be false, and a process may stay crowded for good.
+  void congest(Process& process, Duration round_trip) {
+    if (dice_.chance(0.5)) return process.link().congestion().on_slow_path(round_trip, world_.now);
+    process.shared().crowded ^= true;
   }
 
   // It pauses for seconds, or stops for good. In that case its machine may close the connections, and lose what it
@@ -145,6 +155,7 @@ class Simulation {
   std::array<Program, 2> programs_;
   bool tcp_;
   bool relays_;
+  bool congestion_;
   bool impaired_ = dice_.chance(0.6);
   bool faults_stopped_ = false;
   Time connect_at_{};

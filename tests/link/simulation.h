@@ -12,6 +12,7 @@ struct Totals {
   uint64_t hedges = 0;
   uint64_t duplicates = 0;
   uint64_t held_fragments = 0;
+  uint64_t resumed = 0;
 };
 
 struct Variation {
@@ -20,6 +21,7 @@ struct Variation {
   bool tcp = false;     // every path is a modelled TCP connection, whose packets can be lost
   bool strips = false;  // puts take the two best paths as strips do
   bool relays = false;  // most paths lead through relays, which die, stall and deliver late with no sign to either end
+  bool congestion = false;  // links are sometimes told of it, and paths that copies have superseded are closed
 };
 
 // Runs two programs under random faults, then stops the faults and requires that they finish. Everything follows from

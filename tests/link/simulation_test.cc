@@ -33,9 +33,10 @@ void run_seeds(Variation variation) {
   }
   std::cout << failures << " of " << last - first + 1 << " seeds failed; " << totals.fragments << " fragments, "
             << totals.retransmits << " retransmits, " << totals.hedges << " hedges, " << totals.duplicates
-            << " duplicates, " << totals.held_fragments << " held\n";
+            << " duplicates, " << totals.held_fragments << " held, " << totals.resumed << " resumed\n";
   if (chosen) return;
-  for (const uint64_t count : {totals.retransmits, totals.hedges, totals.duplicates, totals.held_fragments})
+  for (const uint64_t count :
+       {totals.retransmits, totals.hedges, totals.duplicates, totals.held_fragments, totals.resumed})
     EXPECT_GT(count, 0U);
 }
 
@@ -53,6 +54,11 @@ TEST(Simulation, KeepsThemWhenStripsOvertakeEachOther) {
 }
 
 TEST(Simulation, KeepsThemThroughRelaysThatDieStallAndDeliverLate) { run_seeds({.quiets_fail = true, .relays = true}); }
+
+TEST(Simulation, KeepsThemUnderCongestion) {
+  run_seeds({.quiets_fail = true, .congestion = true});
+  run_seeds({.quiets_fail = true, .tcp = true, .congestion = true});
+}
 
 TEST(Simulation, ReplaysFromItsSeed) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {

@@ -84,6 +84,7 @@ bool Process::ready(PathId path) const { return !world_.pipe(path, side_).blocke
 
 void Process::send(PathId path, const Header& header, ByteView payload) {
   if (!link_.paths().up().has(path)) throw Violation("a frame was given to a path that is down");
+  resumed += header.skip != 0;
   Pipe& pipe = world_.pipe(path, side_);
   pipe.send(header, payload, staging_.fate_of(payload.data()), world_.now, world_.dice);
   if (pipe.unread() > kMaxBacklog) throw Violation("Memory: a path's backlog keeps growing");
@@ -163,6 +164,8 @@ void World::step(int index) {
       woken_[1 - index] |= was_blocked && !inward.blocked();
     }
   }
+  for (const Link& link = side(index).link(); const PathId path : link.paths().up())
+    if (closes_superseded_paths && link.recovery().is_superseded(path)) reset(path, index, dice.up_to(1ms));
   woken_[index] = false;
   side(index).service();
 }

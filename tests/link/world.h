@@ -20,6 +20,8 @@ class Process final : private Transport, private Target {
   Link& link() { return link_; }
   const Counters& counters() const { return counters_; }
   LossEstimator& loss() { return link_shared_.loss; }
+  LinkShared& shared() { return link_shared_; }
+  size_t resumed = 0;  // frames that it has sent without the start of their payload
   Time paused_until{};
   bool mailbox_full = false;
 
@@ -68,7 +70,8 @@ class World {
   size_t longest_read = SIZE_MAX;
   double direct_chance = 0;
   bool puts_are_strips = false;
-  bool quiets_fail = false;  // some quiets fail, as if a third process had died
+  bool quiets_fail = false;              // some quiets fail, as if a third process had died
+  bool closes_superseded_paths = false;  // as the agent does
 
   Process& side(int index) { return sides_[index]; }
   Pipe& pipe(PathId path, int from) { return wires_[path]->pipes[from]; }

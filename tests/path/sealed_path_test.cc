@@ -67,6 +67,30 @@ TEST_P(SealedPaths, CarryFramesOfEverySizeInOrderThroughAFullSocket) {
   EXPECT_TRUE(near->stats().delivered && !near->dirty() && !far->within_record());
 }
 
+TEST_P(SealedPaths, CarryThemWhileRecordsChangeTheirSize) {
+  open();
+  constexpr std::array<size_t, 7> kSizes{0, 4096, 4000, 4088, 8, 4097, kMaxPayload};
+  for (uint64_t frame = 0; frame < 400; ++frame) {
+    near->use_short_records(frame / 13 % 3 != 0);
+    send(frame, kSizes[frame / 50 % 2 ? frame % 5 : frame % 7], frame % 5 < 2);
+    if (frame % 37 == 0) read(), near->flush();
+  }
+  EXPECT_FALSE(drain());
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_P(SealedPaths, HandOnMostOfAFrameThatIsCutShortIfRecordsAreShort) {
+  open();
+  near->use_short_records(true);
+  send(0, 64 * kKiB, false);
+  std::array<std::byte, 64 * kKiB> wire;
+  ASSERT_EQ(recv(far->socket().get(), wire.data(), wire.size(), 0), std::ssize(wire));
+  RecordReader reader(Opener({{std::byte{1}}, GetParam()}), pool);
+  size_t checked = 0;
+  EXPECT_TRUE(reader.take(wire, [&](ByteView content) { checked += content.size(); }));
+  EXPECT_EQ(checked, 60 * kKiB);
+}
+
 TEST_P(SealedPaths, PutSmallFramesInOneRecordWhichAnotherMaySend) {
   open();
   for (uint64_t frame = 0; frame < 100; ++frame) send(frame, 8, false);

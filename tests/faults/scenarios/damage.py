@@ -10,6 +10,7 @@ from check_job import CheckJob, NetworkJob
 from harness import Network, expect, until
 from harness.network import feed
 from scenarios.common import PAST_A_VERDICT, START_SECONDS, scenario
+from scenarios.slow_links import finish_bulk, start_bulk
 
 LONGEST_HEADERS = {"tcp": 32, "udp": 8}
 PROOF_PACKET_BYTES = 20 + LONGEST_HEADERS["tcp"] + 16
@@ -74,6 +75,18 @@ def flipped_bits(setting, flips: int = 1000, percent: float = 4.0, encrypt: str 
     expect(made >= flips and report["counters"]["damaged_records"] > flips / 4, f"too few of {made} flips were seen: {report}")
     expect(len(list(job.records.rglob("*.events"))) == job.ranks, f"the job was restarted:{job}")
     return {**report, "flips": made}
+
+
+@scenario(relays=False)
+def damaged_long_puts(setting, percent: float = 5.0, size: int = 1 << 20, rounds: int = 4) -> dict:
+    """A bit is flipped in that share of the full packets, so hardly any fragment comes whole. Nobody may fail."""
+    network = Network(2, whole_packets=True)
+    with start_bulk(setting, network, 2, "exchange", size, rounds) as job:
+        _damage(f"ip length > 1400 numgen random mod 10000 < {round(percent * 100)} {_flip('tcp', 100, 3)}")
+        seconds = finish_bulk(job, 120)
+        job.await_exit(30)
+    expect(_flips() > 50, f"only {_flips()} bits were flipped")
+    return {"seconds": round(seconds, 2), "flips": _flips()}
 
 
 @scenario(relays=False)

@@ -1,4 +1,4 @@
-"""There is no fault, but a link is far too slow for what the ranks give it, or damages some of its packets."""
+"""A link is far too slow for what the ranks give it."""
 
 import asyncio
 import re
@@ -9,6 +9,7 @@ from check_job import NetworkJob
 from harness import Network, expect, until
 from harness.network import Machine, feed
 from scenarios.common import START_SECONDS, scenario
+from scenarios.new_partners import both_ways
 
 PACKET_BYTES, PAYLOAD_BYTES = 1514, 1448  # of a full packet, as the queue counts it and as TCP does
 
@@ -102,3 +103,24 @@ def slow_link(setting, pattern: str = "puts", hosts: int = 2, ranks: int = 8, si
         report["plain_seconds"] = round(_time_plain_tcp(network, pairs, size * rounds), 2)
     expect(report["bytes_carried"] <= most_bytes, f"the link carried too much: {report}")
     return report
+
+
+@scenario(relays=False)
+def cut_of_a_slow_link(setting, cut: str = "all", mbit: int = 10, queue_ms: int = 20) -> dict:
+    """While a gather fills host 0's link, host 1 loses `all` packets to and from it, its `data`, or the `large` ones.
+
+    A relay must go round that. With none, the answer is due in 3 s.
+    """
+    network = Network(4)
+    with start_bulk(setting, network, 8, "gather", 100_000 * mbit, 1) as job:
+        network[0].throttle(f"{mbit}mbit", burst="16000", latency=f"{queue_ms}ms")
+        (job.folder / "go").touch()
+        until(lambda: network[0].queue_statistics()["bytes"] > 150_000 * mbit, "the link to be full for a second")
+        network.drop(*both_ways(network, {"all": "", "data": " ip protocol tcp", "large": " ip length > 1000"}[cut], (0, 1)))
+        began = time.monotonic()
+        if setting.relays:
+            return {"seconds": round(finish_bulk(job, 120), 2)}
+        until(lambda: "told " in job.output(), lambda: f"an answer:{job}", 20, interval=0.01)
+        seconds = time.monotonic() - began
+    expect(seconds <= 3, f"the answer took {seconds:.2f} s")
+    return {"seconds": round(seconds, 2)}
