@@ -70,8 +70,11 @@ void Connection::on_quiet(StreamId stream, Time now) {
   service(now);
 }
 
-void Connection::require_answer(Time now) {
-  if (!link_.in_flight()) give_to_link(kMessageStream, {.header = {.kind = FrameKind::kWrite}}, now);
+void Connection::require_answer(Time now, Time owed_since) {
+  if (link_.in_flight()) return;
+  give_to_link(kMessageStream, {.header = {.kind = FrameKind::kWrite}}, now);
+  note_progress(now);
+  progressed_at_ = unacked_since_ = std::min(now, owed_since);
 }
 
 // To the peer, whose own TCP is content, this process only looks busy. So this end must be the one to find the cut.
@@ -195,13 +198,21 @@ Duration Connection::silence_of_a_cut_on_a_full_link() const {
 }
 
 void Connection::note_detour(Time now) {
-  link_.congestion().set_detour(direct_paths() != paths_.open() &&
-                                last_heard_directly(now) < now - silence_of_a_cut_on_a_full_link());
+  const bool has_relay = direct_paths() != paths_.open();
+  if (has_relay && now < cut_until_) cut_until_ = now + thresholds::kCutMemory;
+  link_.congestion().set_detour(now < cut_until_ ||
+                                (has_relay && last_heard_directly(now) < now - silence_of_a_cut_on_a_full_link()));
+}
+
+void Connection::on_large_packets_cut(Time now) {
+  if (is_congested(now) && !throttled_ && direct_paths() == paths_.open()) call_relay();
+  cut_until_ = now + thresholds::kCutMemory;
+  note_detour(now);
 }
 
 // The first moments of congestion look like a cut, and draw calls that are of no use once it is known.
 void Connection::end_needless_calls(Time now) {
-  if (connecting_ + relay_connecting_ == 0 || !link_.congestion().is_slow(now)) return;
+  if (connecting_ + relay_connecting_ == 0 || !link_.congestion().is_slow(now) || !is_congested(now)) return;
   if (static_cast<size_t>(direct_paths().count()) < wanted_paths_ ||
       host_last_heard(now) < now - thresholds::kReviewPeriod)
     return;

@@ -64,12 +64,15 @@ class Connection final : private Poller::Handler, private Target {
   // Opens a path although there is nothing to send yet.
   void open() { opening_ = true; }
   // The same, but a peer that does not answer is reported to the failure detector, as for any unacknowledged write.
-  void require_answer(Time now);
+  // The wait may have begun earlier.
+  void require_answer(Time now, Time owed_since = kNever);
   // Does that if the peer keeps asking, and TCP cannot deliver the acknowledgements. Returns whether it did.
   bool follow_lost_answers(Time now);
 
   void on_path(const Hello& hello, Fd socket, bool tcp, std::optional<Seals> seals, Time now);
   void on_connect_failed(const Hello& hello, bool refused, Time now);
+  // The failure detector has shown that. It is no congestion then, however crowded either end is.
+  void on_large_packets_cut(Time now);
   void close_paths();
   // Called periodically. Closes paths that have long been suspect and spare ones that have long been idle, and keeps
   // the others' TCP options in step with the loss estimate.
@@ -180,6 +183,7 @@ class Connection final : private Poller::Handler, private Target {
   uint64_t relayed_when_stuck_ = 0;
   Time reviewed_at_ = kLongAgo;
   Time relay_busy_at_ = kLongAgo;
+  Time cut_until_{};  // see `on_large_packets_cut`
 };
 
 }  // namespace halyard

@@ -183,6 +183,9 @@ void Network::review(Time now) {
     if (entry->connection.follow_lost_answers(now) || entry->connection.path_count() != paths)
       needs_service(entry->connection);
   }
+  if (!backlogs.empty())
+    for (const Rank rank : setup_.detector.losing_large_packets())
+      if (Connection* cut = find(rank)) cut->on_large_packets_cut(now);
   find_crowding(now);
   throttle_if_overloaded(now);
   if (now < overloaded_until_) setup_.detector.found_congestion(overloaded_until_);
@@ -200,16 +203,19 @@ void Network::review(Time now) {
 }
 
 // To such a caller this process only looks busy, so this end must be the one to find a relay. It cannot know how
-// patient the caller is, so it allows the whole of a first contact's grace.
+// patient the caller is, so it allows for a slow route until the failure detector finds the route open.
 void Network::call_back_unanswered(Time now) {
   if (now < overloaded_until_) return;
   const Time late = now + std::max(setup_.settings.startup_timeout, setup_.settings.first_contact_timeout);
-  for (const Identity caller : connection_manager_.unanswered_callers(now - thresholds::kRelayAfterSilence)) {
+  const ContactDeadlines grace{is_starting_up_ ? late : now + setup_.settings.first_contact_timeout, late};
+  const Time lately = now - thresholds::kRelayAfterSilence;
+  for (const Identity caller : connection_manager_.unanswered_callers(lately)) {
     if (caller == setup_.self || !setup_.view.is_current(caller)) continue;
     Connection* known = find(caller.rank);
-    Connection& back = known ? *known : connection(caller.rank, {late, late});
+    Connection& back = known ? *known : connection(caller.rank, grace);
     if (back.path_count() != 0) continue;
-    back.require_answer(now);
+    back.require_answer(now, lately);
+    entries_[caller.rank]->connect_timing_out = true;
     used(back);
     needs_service(back);
   }

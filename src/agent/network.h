@@ -64,6 +64,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   void add_to_batch(Connection& target, StreamId stream, const Operation& operation, Time now);
   void submit(Time now);
   void drop(Rank rank);
+  void end_start_up() { is_starting_up_ = false; }
 
   // Visits the connections that have been used lately. They include all that have anything unfinished.
   template <typename Visit>
@@ -139,6 +140,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   PathShared path_shared_;
   Connection::Shared shared_;
   ConnectionManager connection_manager_;
+  bool is_starting_up_ = true;
   bool had_backlogs_ = false;  // in the last report to the failure detector
   SendBatch send_batch_;
   std::optional<View> placement_;  // once a relay has been needed

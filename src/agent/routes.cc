@@ -97,6 +97,7 @@ void Routes::release_dropped() noexcept try {
 // A large job opens thousands of routes in its first set-up calls and saves, and a few of those take seconds.
 void Routes::end_start_up() {
   starting_up_ = false;
+  Progress::Guard(progress_).network().end_start_up();
   if (is_large_network()) cold_until_ = now() + core_.settings.startup_timeout;
 }
 

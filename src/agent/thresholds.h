@@ -141,6 +141,8 @@ constexpr size_t kMaxConnecting = 4;
 constexpr Duration kRelayAfter = 2 * kReconnectAfterNoAnswer;
 // So is one whose machine has sent nothing for this long while TCP waits for it, however long the round trip is.
 constexpr Duration kRelayAfterSilence = 2 * kRelayAfter;
+// A proven cut of large packets is believed for this long after its relay has closed, in which the next is called.
+constexpr Duration kCutMemory = 3s;
 // So many damaged records or handshakes, with no progress between them, make a cut. A link that damages one in ten does
 // that once in a hundred million tries, and it must then go on for the failure timeout.
 constexpr uint64_t kDamageForCut = 8;

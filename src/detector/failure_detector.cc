@@ -94,6 +94,11 @@ class FailureDetector::Running {
     eventfd_write(wake_.get(), 1);
   }
 
+  std::vector<Rank> losing_large_packets() {
+    const std::lock_guard lock(mutex_);
+    return losing_large_packets_;
+  }
+
   static inline thread_local Running* of_this_thread = nullptr;
 
   void carry_on() noexcept {
@@ -213,6 +218,7 @@ class FailureDetector::Running {
     Inbox inbox;
     post([&](Inbox& shared) {
       std::swap(inbox, shared);
+      losing_large_packets_ = stalls_.losing_large_packets();
       eventfd_t rings = 0;
       if (inbox.woken) eventfd_read(wake_.get(), &rings);
     });
@@ -300,6 +306,7 @@ class FailureDetector::Running {
   std::mutex mutex_;  // guards the rest
   std::condition_variable changed_;
   Inbox inbox_;
+  std::vector<Rank> losing_large_packets_;
   bool ready_ = false;
   std::exception_ptr failure_;
   bool gone_ = false;
@@ -351,6 +358,8 @@ void FailureDetector::heard(Identity peer, Time when) {
 void FailureDetector::report_backlogs(std::vector<Backlog> backlogs) {
   running_->post_and_wake([&](Inbox& inbox) { inbox.backlogs = std::move(backlogs); });
 }
+
+std::vector<Rank> FailureDetector::losing_large_packets() { return running_->losing_large_packets(); }
 
 void FailureDetector::found_congestion(Time until) {
   running_->post([&](Inbox& inbox) { inbox.congested_until = until; });

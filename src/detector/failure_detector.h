@@ -85,6 +85,8 @@ class FailureDetector {
   // The detector finds out whether data can reach them, and treats a peer that it cannot reach as partitioned even if
   // heartbeats get through.
   void report_backlogs(std::vector<Backlog> backlogs);
+  // Those of them whose route it has shown to drop packets for their size, and not for a full queue.
+  std::vector<Rank> losing_large_packets();
   // The data path has found a congested link. The whole job is to assume congestion until `until`.
   void found_congestion(Time until);
   void broadcast_epoch(const EpochBroadcast& broadcast);

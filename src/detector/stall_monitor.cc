@@ -52,6 +52,7 @@ void StallMonitor::review(Membership& membership, Time now) {
     return failed;
   });
   stalled_.clear();
+  losing_large_packets_.clear();
   std::vector<Backlog> unexcused;
   for (Backlog backlog : backlogs_) {
     if (const Time excused = backlog.slow_route_until - failure_timeout_; backlog.owed_since < excused) {
@@ -68,8 +69,9 @@ void StallMonitor::review(Membership& membership, Time now) {
     if (stall.since >= now - failure_timeout_ / 2) continue;
     membership.stalled(backlog.peer, stall, now);
     stalled_.insert(backlog.peer);
-    if (mtu_mismatch_ == kNoRank && (compared.proven_from != kNever || detector_.loses_large_packets(backlog, now)))
-      mtu_mismatch_ = backlog.peer.rank;
+    if (compared.proven_from == kNever && !detector_.loses_large_packets(backlog, now)) continue;
+    losing_large_packets_.push_back(backlog.peer.rank);
+    if (mtu_mismatch_ == kNoRank) mtu_mismatch_ = backlog.peer.rank;
   }
   const bool congested = now < detector_.congested_until();
   if (congested) membership.found_congestion(detector_.congested_until(), now);

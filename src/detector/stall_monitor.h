@@ -29,6 +29,8 @@ class StallMonitor {
   bool is_stalled(Identity peer) const { return stalled_.contains(peer); }
   // The first peer that was found to get only small packets, or kNoRank.
   Rank mtu_mismatch() const { return mtu_mismatch_; }
+  // All such peers, as of the latest review.
+  const std::vector<Rank>& losing_large_packets() const { return losing_large_packets_; }
 
  private:
   void review(Membership& membership, Time now);
@@ -41,6 +43,7 @@ class StallMonitor {
   std::vector<Backlog> backlogs_;
   std::set<Identity> stalled_;
   Rank mtu_mismatch_ = kNoRank;
+  std::vector<Rank> losing_large_packets_;
   Time review_at_ = kNever;
 };
 

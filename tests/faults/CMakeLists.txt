@@ -90,9 +90,11 @@ halyard_fault_test(relay_behind_a_queue relay-behind-a-queue)
 halyard_fault_test(paused_survivor_is_told first-cause --restarts 1 --fault paused --second paused --step-ms 1)
 halyard_fault_test(crash_and_then_a_cut crash-and-then-a-cut)
 halyard_fault_test(first_reply_is_cut first-reply-is-cut)
+halyard_fault_test(first_reply_is_cut_with_no_relay first-reply-is-cut --relay off)
 halyard_fault_test(relay_with_a_slow_timer relay-with-a-slow-timer)
 halyard_fault_test(crash_in_init crash-in-init)
 set_tests_properties(faults.crash_in_init faults.relay_with_a_slow_timer faults.first_reply_is_cut faults.crash_and_then_a_cut
+                     faults.first_reply_is_cut_with_no_relay
                      faults.relay_behind_a_queue faults.paused_survivor_is_told PROPERTIES LABELS unsanitized)
 halyard_fault_test(relay_in_trouble relays-in-trouble)
 halyard_fault_test(relay_cut_too relays-cut-too)
@@ -137,5 +139,3 @@ halyard_known_bug(no_relay_for_a_restart SHOWS "stepped again after|restarted mo
 halyard_known_bug(first_contact_across_a_slow_route SHOWS "after group: peer failed"
                   COMMAND ${run} first-contact-on-a-slow-route TRIGGER --stage group)
 halyard_known_bug(late_answer_to_a_save SOMETIMES SHOWS "the answer is late" COMMAND ${run} save-across-cuts-in-turn CONTROL --gap 0)
-halyard_known_bug(first_contact_across_a_cut_of_replies SHOWS "in vain for .rank.*after put"
-                  COMMAND ${run} first-reply-is-cut TRIGGER --relay off)

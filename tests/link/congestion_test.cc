@@ -85,7 +85,7 @@ TEST_F(SlowLink, ACopyBeginsWhereThePeersEndsAndSupersedesTheStalledPath) {
 TEST_F(SlowLink, UnderCongestionAStallDrawsNoCopyNoPathAndFewProbes) {
   const PathId path = world.open({}, 0);
   const PathId other = world.open({}, 1);
-  sender.issue(kStream, 0, kLongPut);
+  const Record& put = sender.issue(kStream, 0, kLongPut);
   stall_after(path, 10 * kKiB);
   stay_slow(1500ms);
   world.pipe(other, 0).stalled_until = kNever;
@@ -93,6 +93,8 @@ TEST_F(SlowLink, UnderCongestionAStallDrawsNoCopyNoPathAndFewProbes) {
   EXPECT_EQ(sender.counters().retransmits.get(), 0U);
   EXPECT_FALSE(sender.link().recovery().needs_new_path());
   EXPECT_LE(sender.counters().probes.get(), 12U);
+  world.pipe(path, 0).stalled_until = {};
+  EXPECT_TRUE(lands(put, 10ms));
 }
 
 TEST_F(SlowLink, ADeadPathIsLeftSoonAfterTheLastSignOfCongestion) {

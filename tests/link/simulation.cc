@@ -17,6 +17,7 @@ class Simulation {
         relays_(variation.relays),
         congestion_(variation.congestion) {
     world_.closes_superseded_paths = variation.congestion;
+    if (variation.congestion) world_.bytes_between_breaks = dice_.one_of<size_t>({30 * kKiB, 300 * kKiB, SIZE_MAX});
     world_.quiets_fail = variation.quiets_fail;
     world_.puts_are_strips = variation.strips;
     for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);

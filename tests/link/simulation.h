@@ -21,7 +21,8 @@ struct Variation {
   bool tcp = false;     // every path is a modelled TCP connection, whose packets can be lost
   bool strips = false;  // puts take the two best paths as strips do
   bool relays = false;  // most paths lead through relays, which die, stall and deliver late with no sign to either end
-  bool congestion = false;  // links are sometimes told of it, and paths that copies have superseded are closed
+  // Links are sometimes told of congestion, superseded paths are closed, and paths may never stop breaking.
+  bool congestion = false;
 };
 
 // Runs two programs under random faults, then stops the faults and requires that they finish. Everything follows from

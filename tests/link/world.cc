@@ -160,8 +160,11 @@ void World::step(int index) {
       const bool was_blocked = inward.blocked();
       // However short the reads are, a long backlog must not take for ever.
       const size_t most = dice.chance(0.9) ? std::min(longest_read, inward.unread()) : inward.unread() / 4 + 1;
+      const size_t unread = inward.unread();
       side(index).read(path, dice.chance(0.5) ? most : dice.between(1, most), dice.chance(direct_chance));
       woken_[1 - index] |= was_blocked && !inward.blocked();
+      if (bytes_between_breaks != SIZE_MAX && dice.below(bytes_between_breaks) < unread - inward.unread())
+        reset(path, index, dice.up_to(1ms));
     }
   }
   for (const Link& link = side(index).link(); const PathId path : link.paths().up())

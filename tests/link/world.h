@@ -70,8 +70,9 @@ class World {
   size_t longest_read = SIZE_MAX;
   double direct_chance = 0;
   bool puts_are_strips = false;
-  bool quiets_fail = false;              // some quiets fail, as if a third process had died
-  bool closes_superseded_paths = false;  // as the agent does
+  bool quiets_fail = false;                // some quiets fail, as if a third process had died
+  size_t bytes_between_breaks = SIZE_MAX;  // on average, that are read from one path
+  bool closes_superseded_paths = false;    // as the agent does
 
   Process& side(int index) { return sides_[index]; }
   Pipe& pipe(PathId path, int from) { return wires_[path]->pipes[from]; }

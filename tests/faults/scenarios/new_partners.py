@@ -65,12 +65,22 @@ def first_contact_on_a_slow_route(setting, stage="connect", hosts=12, partner=3)
 
 @scenario()
 def first_reply_is_cut(setting, relay: str = "on") -> dict:
-    """Host 2's longer packets do not reach host 1, whose rank then makes its first put there. A relay must carry it."""
+    """Host 2's longer packets do not reach host 1, whose rank then makes its first put there. A relay must carry it.
+
+    With no relay, the answer is due in 3 s.
+    """
     network, job = start(setting, "put", hosts=3, HALYARD_RELAY=relay)
     network.drop(network.between([network[2]], [network[1]]) + " ip protocol tcp meta length > 80")
     time.sleep(3)  # until both have nothing else to attend to
-    expect(play(job, "put") == ["ok"] * 2, job.output())
-    return {}
+    if relay == "on":
+        expect(play(job, "put") == ["ok"] * 2, job.output())
+        return {}
+    release(job, "put")
+    began = time.monotonic()
+    until(lambda: "rank 1 after put" in job.output(), lambda: f"an answer to the put:{job}", 20, interval=0.01)
+    seconds = time.monotonic() - began
+    expect("rank 1 after put: peer failed" in job.output() and seconds <= 3, f"after {seconds:.2f} s:{job}")
+    return {"answer_seconds": round(seconds, 2)}
 
 
 @scenario()
