@@ -102,6 +102,7 @@ describe the old one, which commit d20d084 has.
 | [full-link](full-link.md) | How is a full link told from a cut? |
 | [full-link-starved](full-link-starved.md) | And when the cores are overloaded too? |
 | [machine-pause](machine-pause.md) | And when a whole machine pauses behind it? |
+| [slow-links](slow-links.md) | How do puts end on a link that is far too slow for them? |
 | [overload](overload.md) | Who overfills such a link, and how are they stopped? |
 | [failed-quiet](failed-quiet.md) | How does a quiet that fails give its buffers back, beside a slow rank? |
 | [waits](waits.md) | Where does the library wait, and what ends each wait? |

@@ -52,6 +52,8 @@ Every frame carries a cumulative acknowledgement: all fragments before this numb
 frame adds a bit for each later fragment that has *arrived*. Such a fragment has been applied too, unless it waits at a fence,
 which the sender can work out for itself.
 
+It also says how many bytes have come of the three oldest fragments that are incomplete, and a frame that repeats one of those [leaves them out](slow-links.md).
+
 The receiver holds an acknowledgement for up to 40 ms, so that it can travel with data. It sends one at once for a probe, a
 duplicate, a fragment that asks for one, and whenever a quarter of the window is unacknowledged. Every frame also says how long its
 acknowledgement was held, which the sender subtracts from its measure of the round trip. A quiet returns

@@ -114,7 +114,7 @@ with a hello that names the peer. The relay looks the peer up in its own table, 
 
 The result is a path like any other, with three differences:
 
-- It is used only when the direct paths are suspect or have a backlog.
+- It is used only when the direct paths are suspect.
 - The kernel knows only of the hop to the relay. So nothing but the peer's acknowledgements counts as progress, for loss recovery and for the failure detector.
 - The ranks go on calling each other directly, and close it once a direct path carries frames again.
 

@@ -112,6 +112,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [Puts over a slow, full or damaging link never ended](puts-over-a-slow-link.md)
+- [A rank that was short of memory corrupted its heap, or aborted](full-memory-on-a-path.md)
+- [A wait saw another thread's plain store only after a second](plain-store-is-seen-late.md)
 - [A second small rack lost the checkpoint](second-small-rack.md)
 - [A job that had grown died with its first rack](grown-job-and-its-first-rack.md)
 - [A shot's loop took another's checkpoint](loops-of-a-shot.md)
