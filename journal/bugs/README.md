@@ -7,6 +7,18 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
+- [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
+- [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
+- [Inversions, Fortran and the examples resume wrongly](inversions-fortran-and-examples.md)
+- [A Devito operator with a Function on a side strip never resumes, and nothing says so](devito-function-on-a-subdomain-never-resumes.md)
+- [A Fortran checkpoint saves a deallocated field that was added by `halyard_checkpoint_add_grid`](fortran-add-grid-saves-a-freed-field.md)
+- [With fortran.md's numbering, `checkpoint export` gives the field of the step before](fortran-manual-exports-the-level-before.md)
+- [Fortran's `halyard_grid_write_npy` writes a deallocated field](fortran-write-npy-writes-a-freed-field.md)
+- [A kill just after the `same-work-*` note keeps the permission and loses the `--redo`](kill-after-the-same-work-note-drops-the-redo.md)
+- [`--resume-step` for a task is forgotten if the survey is stopped before that task's turn](resume-step-of-a-waiting-task-is-forgotten.md)
+- [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
+- [`upgrade` of format 2 drops the command, so a job resumes another command's work](upgrade-gives-a-job-another-commands-work.md)
+- [An upgraded inner loop of format 2 starts afresh in silence](upgraded-inner-loop-of-format-2-starts-afresh.md)
 - [On a full disk, gfortran drops output that is not declared, or with a static runtime](output-on-a-disk-that-was-full.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A restart spoils a file whose writer is static, or that a step reads and writes anew](files-at-a-restart.md#files-that-no-save-saw)
@@ -20,6 +32,13 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
+- [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
+- [A save that 0.1 never finished makes `verify` and `export` fail for good](cut-old-save-fails-verify-and-export-for-good.md)
+- [A drain of the relay succeeds, and the job then ends with its checkpoint](draining-the-relay-ends-the-job.md)
+- [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)
+- [The loss of the relay ends a job, though a free spare reaches both other hosts](spare-does-not-relay-for-the-keepers.md)
+- [A kill in a loop's first save makes `upgrade` fail for good, and the job is refused](upgrade-fails-for-good-after-a-cut-first-save.md)
+- [After `upgrade`, a once lost host's disk keeps two old checkpoints, and no save reaches the disks](upgraded-lost-hosts-disk-stays-full.md)
 - [A drain waits 10 s for a group that has finished its shot](drain-between-shots.md)
 - [The watch on files troubled right programs](watch-troubles-right-programs.md)
 - [A line that spans a save can be split](unfinished-line-at-a-save.md)
