@@ -109,7 +109,7 @@ class Stages(InAFolder):
 
     def test_it_is_short_unless_all_is_asked_for(self):
         self.assertIn("flags: --short -Q\n", self.run_ci("nothing").stdout)
-        self.assertIn("flags: -Q\n", self.run_ci("nothing", "--all").stdout)
+        self.assertIn("flags: --all -Q\n", self.run_ci("nothing", "--all").stdout)
         self.assertEqual(self.run_ci("nothing", "--al").returncode, 2)
 
     def test_a_failed_test_fails_it(self):
