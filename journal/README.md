@@ -32,6 +32,7 @@ describe the old one, which commit d20d084 has.
 | [checkpoint-loop](checkpoint-loop.md) | What is left to a rank, when the hosts keep the checkpoints? |
 | [step-deadlines](step-deadlines.md) | How is a hang ended that the library cannot see? |
 | [knowing-the-memory](knowing-the-memory.md) | How do snapshots stay within a host's memory, and who is replaced if they cannot? |
+| [old-ranks](old-ranks.md) | How long can a silent host's ranks run, and who knows it? |
 | [hosts-lost-together](hosts-lost-together.md) | Why did two lost hosts cost 4 s more than one? |
 | [waves](waves.md) | How does a job outlive machines that go faster than verdicts come? |
 | [declared-inputs](declared-inputs.md) | How does a job know that its input is still the same, or that it had finished? |

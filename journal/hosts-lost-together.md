@@ -1,5 +1,7 @@
 # Hosts that are lost together
 
+Near verdicts proved unsafe, and [another rule](old-ranks.md) has replaced the waits of this page.
+
 ## The problem
 
 One lost host cost 3.3 s, two cost 7.3 s, and [fifty as much](full-size.md). A silent host's ranks may outlive its lease, so the planner [waits for them to notice](the-record.md#leases-and-the-exception-for-a-full-link): 1 s after a verdict that they are silent, and otherwise 5 s after the closing.

@@ -31,7 +31,7 @@ from the keepers for 3 s kills its ranks. But a full link can starve a lease for
 | **Ranks whose own detector runs, and has heard of no failure, outlive the lease** | They are *watched*. They will notice within 3 s when the others go, and their launcher then kills them at once. |
 
 So the planner waits for two things before it takes a silent host's processes for ended: its lease, and the time that watched ranks need to notice. That is 1 s after a verdict
-that they are silent, and otherwise 5 s after the closing. A rank's report can only shorten the second wait.
+that they are silent, and otherwise 5 s after the closing. A rank's report can only shorten the second wait. Those numbers proved unsafe, and [a proof](old-ranks.md) has replaced them.
 
 No design ends the processes of a machine that is paused. When it wakes, its ranks race their launcher, and may write to a file in that moment. Nothing that they send lands.
 

@@ -69,7 +69,6 @@ These can hang or end a job, or cost time:
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
 - [Without restarts, a group that polled for a lost rank ran for ever](group-polls-for-ever.md)
 - [A survivor was killed with no error, or is not told the first cause](survivor-misses-the-cause.md)
-- [A transfer's error names a survivor that has just exited](transfer-names-a-survivor.md)
 - [On crowded cores, the answer takes over 3 s](crowded-cores.md)
 - [A short pause behind a link that has just filled costs a rank](pause-behind-a-link-that-has-just-filled.md)
 - [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
@@ -557,6 +556,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A program in another process group outlived its rank](ranks-in-other-process-groups.md)
 - [In a new namespace each rank was a job of one](jobs-of-one-in-a-namespace.md)
 - [Ranks ran beside the next incarnation](ranks-outlive-the-lease.md)
+- [Old and new ranks ran side by side, in three ways](incarnations-overlap.md)
+- [A transfer's error names a survivor that has just exited](transfer-names-a-survivor.md)
 - [A rank that was stopped after finalize held the job](stopped-after-finalize.md)
 - [Aborts that ran on, ended too much, or were lost](aborts-that-were-misjudged.md)
 - [A rank sent its abort only to each host's first address](abort-notice-at-one-address.md)

@@ -43,10 +43,6 @@ class Fencing final : public FailureDetector::Listener {
   void on_epoch_broadcast(const EpochBroadcast& broadcast) override;
   void on_eviction(const Eviction& eviction) override { core_.bootstrap->report_eviction(eviction); }
   void on_congestion() override { core_.bootstrap->report({.kind = Report::Kind::kCongested}, {}); }
-  void on_missed_host(Rank rank, Duration until_verdict) override {
-    const auto nanoseconds = static_cast<uint64_t>(until_verdict.count());
-    core_.bootstrap->report({.kind = Report::Kind::kMissedHost, .rank = rank, .step = nanoseconds}, {});
-  }
   void on_mtu_mismatch(Rank peer) override {
     core_.bootstrap->report({.kind = Report::Kind::kMtuMismatch, .rank = peer}, {});
   }

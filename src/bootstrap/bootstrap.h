@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/handles.h"
 #include "base/settings.h"
+#include "bootstrap/contact_log.h"
 #include "bootstrap/control.h"
 #include "bootstrap/grid_cuts.h"
 #include "bootstrap/launcher_page.h"
@@ -35,7 +36,8 @@ struct Job {
   std::optional<Machine> machine;  // if empty, as in `endpoints[rank]`
   // If set, it says whether the launcher has just stopped and continued the whole job. Valid while the Bootstrap lives.
   std::function<bool()> was_suspended;
-  bool is_restart = false;  // an earlier incarnation has failed, or another task at a cut between these hosts
+  ContactLog* contacts = nullptr;  // likewise, if the launcher keeps one
+  bool is_restart = false;         // an earlier incarnation has failed, or another task at a cut between these hosts
 
   // Returns `mine` with the fields filled in that say where this process runs.
   Endpoint locate(Endpoint mine = {}) const {

@@ -23,7 +23,7 @@ struct Report {
     kJoined,         // its detector runs; it is `rank`, at `endpoint`
     kVerdict,        // it has heard `verdict`
     kEvicted,        // it is out of the job, for the reason in `verdict`
-    kFinalized,      // like kExiting, it has in `step` when that was, for the guard of a launcher that is stopped
+    kFinalized,      // it has in `step` when that was, for the guard of a launcher that is stopped
     kAbort,          // with `exit_status`; a refusal answers it, once every launcher knows
     kPage,           // carries its status page, for a trace if the job fails
     kEviction,       // it has decided `eviction`
@@ -45,7 +45,7 @@ struct Report {
     kApart,           // it is making its first group that could outlive the failure of another rank
     kLoaded,          // a wrapped process has loaded the library, and may be going to join; carries its pidfd
     kUnloaded,        // that process has called exit
-    kMissedHost,      // ahead of a kVerdict: one that the host of `rank` is silent is due in `step` nanoseconds
+    kContactLog,      // carries its ContactLog, in a job with restarts on several hosts
     kShortOfMemory,   // a save or a restore is failing, since its host lacks the memory for a snapshot
     kFileInDoubt,     // a restart has gone back over a file that may now be wrong; see kFileInDoubtStatus
     kKeepsLocalFile,  // it has declared a file on its host's own disk, so it is moved only when that is asked for

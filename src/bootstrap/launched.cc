@@ -15,6 +15,7 @@
 #include "base/process_handle.h"
 #include "base/program_threads.h"
 #include "bootstrap/abort_notice.h"
+#include "bootstrap/contact_log.h"
 #include "bootstrap/control.h"
 #include "bootstrap/lifeline.h"
 #include "bootstrap/lone_abort.h"
@@ -62,7 +63,7 @@ void report_exit_status_later(int control) {
   if (std::exchange(reporter, {getpid(), control, facts.st_ino}).owner != 0) return;
   on_exit(
       [](int status, void*) {
-        const Report report = dated({.kind = Report::Kind::kExiting, .exit_status = status & 255});
+        const Report report{.kind = Report::Kind::kExiting, .exit_status = status & 255};
         struct stat facts {};
         if (getpid() == reporter.owner && fstat(reporter.control, &facts) == 0 && facts.st_ino == reporter.socket)
           send(reporter.control, &report, sizeof report, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -143,6 +144,7 @@ class Launched final : public Bootstrap {
     if (welcome.launcher_id != 0) job.machine = {welcome.host, welcome.launcher_id};
     job.was_suspended = [page = launch_.page] { return page->suspended != 0; };
     job.is_restart = welcome.failures > 0 || welcome.spans_a_cut != 0;
+    if (launch_.restarts && launch_.hosts > 1) job.contacts = &open_contact_log();
     check_ip_version(job, mine);
     if (job.endpoints.size() == 1) take_exit_inside_mpi_abort_for_abort();
     return job;
@@ -156,7 +158,7 @@ class Launched final : public Bootstrap {
   void report(const Report& report, const Fd& attachment) override {
     const Kind kind = report.kind;
     if (report.tells_of_failure()) has_heard_of_failure_ = true;
-    queue_.send(kind == Kind::kFinalized || kind == Kind::kExiting ? dated(report) : report, attachment);
+    queue_.send(kind == Kind::kFinalized ? dated(report) : report, attachment);
     if (kind == Kind::kEvicted || kind == Kind::kFinalized || kind == Kind::kAbort || kind == Kind::kExiting)
       queue_.flush(now() + kLauncherTimeout);
   }
@@ -176,6 +178,14 @@ class Launched final : public Bootstrap {
  private:
   std::span<const Endpoint> endpoints() const {
     return {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
+  }
+
+  ContactLog& open_contact_log() {
+    const Fd file = ContactLog::make_file(std::ranges::max(endpoints(), {}, &Endpoint::host).host + 1);
+    ContactLog& log = contacts_.emplace(file, Mapping::Access::kReadWrite);
+    log.note_start(now());
+    report({.kind = Kind::kContactLog}, file);
+    return log;
   }
 
   // Throws if it is a refusal.
@@ -226,6 +236,7 @@ class Launched final : public Bootstrap {
   ProgramMark mark_;
   Mapping table_;
   Mapping page_;
+  std::optional<ContactLog> contacts_;
   std::optional<Time> admission_due_;
   JobId job_ = 0;
   Rank rank_ = kNoRank;

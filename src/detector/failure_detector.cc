@@ -47,8 +47,16 @@ class FailureDetector::Running {
   Running(FailureDetector& owner, const Settings& settings, const Job& job, const Endpoint& mine, Fd socket,
           Counters& counters, Listener& listener)
       : owner_(owner),
-        setup_{job.endpoints,     job.rank,      mine, settings.failure_timeout, settings.startup_timeout,
-               job.was_suspended, job.is_restart},
+        setup_{job.endpoints,
+               job.rank,
+               mine,
+               settings.failure_timeout,
+               settings.startup_timeout,
+               job.was_suspended,
+               job.is_restart,
+               thresholds::kMostVoters,
+               [this](Rank peer, Time when) { note_contact(peer, when); }},
+        contacts_(job.contacts),
         counters_(counters),
         listener_(listener),
         socket_(std::move(socket), job.secret, job.id, mine.host, settings.impairment),
@@ -97,6 +105,14 @@ class FailureDetector::Running {
   std::vector<Rank> losing_large_packets() {
     const std::lock_guard lock(mutex_);
     return losing_large_packets_;
+  }
+
+  // Any thread may call these. They do not wait for the detector's, since the process may be killed first.
+  void note_contact(Rank peer, Time when) const {
+    if (contacts_) contacts_->note_contact(setup_.endpoints[peer].host, when);
+  }
+  void note_finalizing() const {
+    if (contacts_) contacts_->note_finalizing(now());
   }
 
   static inline thread_local Running* of_this_thread = nullptr;
@@ -248,19 +264,12 @@ class FailureDetector::Running {
       any = true;
       const bool is_verdict = std::holds_alternative<Verdict>(*event);
       if (after_verdict && !is_verdict) listener_.after_verdicts();
-      if (is_verdict && !after_verdict) tell_of_missed_hosts(membership);
       after_verdict = is_verdict;
       std::visit([this](const auto& each) { tell(each); }, *event);
       if (stop_ || failure_in_listener_ || now() >= until) break;
     }
     if (after_verdict) listener_.after_verdicts();
     return any;
-  }
-
-  void tell_of_missed_hosts(const Membership& membership) {
-    for (const auto& [rank, due] : membership.missed_hosts(turned_at_))
-      if (missed_hosts_.insert(membership.view().host_of(rank)).second)
-        listener_.on_missed_host(rank, std::max(due, turned_at_) - turned_at_);
   }
 
   void tell(const Verdict& verdict) { listener_.on_verdict(verdict); }
@@ -286,6 +295,7 @@ class FailureDetector::Running {
 
   FailureDetector& owner_;
   const Membership::Setup setup_;
+  ContactLog* const contacts_;
   Counters& counters_;
   Listener& listener_;
   DatagramSocket socket_;
@@ -296,7 +306,6 @@ class FailureDetector::Running {
   Protocol* protocol_ = nullptr;  // on the thread's stack
   Time turned_at_;
   Time next_congestion_report_ = kLongAgo;
-  std::set<HostIndex> missed_hosts_;  // that the listener has been told of
   bool told_of_mtu_ = false;
   bool stop_ = false;
   std::exception_ptr failure_in_listener_;  // of a turn that was taken inside one of its calls
@@ -352,6 +361,7 @@ void FailureDetector::release(Rank rank) {
 }
 
 void FailureDetector::heard(Identity peer, Time when) {
+  running_->note_contact(peer.rank, when);
   running_->post([&](Inbox& inbox) { inbox.heard[peer] = std::max(inbox.heard[peer], when); });
 }
 
@@ -374,6 +384,7 @@ void FailureDetector::resign() {
 }
 
 void FailureDetector::enter_finalize() {
+  running_->note_finalizing();
   running_->post([](Inbox& inbox) { inbox.finalize = true; });
 }
 

@@ -40,8 +40,6 @@ class FailureDetector {
     virtual void on_eviction(const Eviction& eviction) = 0;
     // Some link of the job is full. This is repeated every kCongestionReportPeriod while that lasts.
     virtual void on_congestion() {}
-    // Ahead of a verdict, at which the program may exit: one on the host of `rank` would follow after that time.
-    virtual void on_missed_host(Rank /*rank*/, Duration /*until_verdict*/) {}
     // Small packets reach that peer, and large ones do not. Only the first such peer is named.
     virtual void on_mtu_mismatch(Rank /*peer*/) {}
     // The detector has stopped for lack of memory, so the job will evict this process. No call follows this one.

@@ -127,29 +127,19 @@ bool Evaluator::host_confirms_alive(Rank rank, Time last_heard) const {
          !reports_.any_within(host);
 }
 
-bool Evaluator::has_timed_silence(const PeerState& peer, Duration span, Time now) const {
+bool Evaluator::has_timed_silence(const PeerState& peer, Time now) const {
+  const Duration span = timing_.silent_after;
   const HostIndex host = view_.host_of(peer.id.rank);
   return peer.observes(now) && peer.counts_from <= now && vector_.is_missed_since(host, now - span, now) &&
          peer.suspicion && peer.suspicion->began <= now - timing_.round_trip && peer.quiet_since() <= now - span &&
          quorum_has_answered(std::max(peer.quiet_since(), vector_.host_alive(host)));
 }
 
-std::vector<MissedHost> Evaluator::missed_hosts(Time now) const {
-  std::vector<MissedHost> missed;
-  if (finalizing() || quorum_since_ > now - timing_.heal_grace) return missed;
-  for (const auto& [rank, peer] : peers_)
-    if (has_timed_silence(peer, timing_.doubt_proof, now))
-      missed.push_back(
-          {rank, std::max(peer.quiet_since(), vector_.host_alive(view_.host_of(rank))) + timing_.silent_after});
-  return missed;
-}
-
 bool Evaluator::host_is_silent(const PeerState& peer, Time now) const {
   const HostIndex host = view_.host_of(peer.id.rank);
   const auto silent = [&](HostIndex other) { return vector_.is_missed_since(other, now - timing_.silent_after, now); };
   if (!peer.observes(now) || !silent(host) || peer.counts_from > now) return false;
-  if (peer.ever_heard() || peer.quiet_since() <= now - timing_.silent_after)
-    return has_timed_silence(peer, timing_.silent_after, now);
+  if (peer.ever_heard() || peer.quiet_since() <= now - timing_.silent_after) return has_timed_silence(peer, now);
 
   // This process became an observer only when the ring closed over another failed host. If all of the host's original
   // observers failed with it, no one else has timed its silence, so the heartbeat vector has to do.

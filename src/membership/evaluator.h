@@ -10,12 +10,6 @@
 
 namespace halyard {
 
-// The host of `rank` meets every condition for a verdict of silence, but for the last few tenths of a second.
-struct MissedHost {
-  Rank rank = kNoRank;
-  Time verdict_due{};
-};
-
 class Evaluator {
  public:
   Evaluator(const Timing& timing, const View& view, const JobClock& clock, PeerTable& peers, HeartbeatVector& vector,
@@ -37,7 +31,6 @@ class Evaluator {
     std::vector<Eviction> evictions;
   };
   Decision decide(Time now);
-  std::vector<MissedHost> missed_hosts(Time now) const;
 
   // Whether some peer has been silent or stalled for at least this long.
   bool troubled_for(Duration span, Time now) const;
@@ -77,7 +70,7 @@ class Evaluator {
   Time answerable_from(Time last_heard) const { return last_heard + timing_.suspect_after + timing_.round_trip; }
   bool quorum_has_answered(Time last_heard) const;
   bool host_confirms_alive(Rank rank, Time last_heard) const;
-  bool has_timed_silence(const PeerState& peer, Duration span, Time now) const;  // of its whole host
+  bool has_timed_silence(const PeerState& peer, Time now) const;  // of its whole host
   bool host_is_silent(const PeerState& peer, Time now) const;
   bool rank_is_silent(const PeerState& peer, Time now) const;
   bool has_stalled_for(Duration limit, const PeerState& peer, Time now) const;

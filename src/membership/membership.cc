@@ -22,6 +22,7 @@ Membership::Membership(const Setup& setup, Time now)
       timing_(setup.failure_timeout, setup.startup_timeout, view_.host_count()),
       mine_(setup.mine),
       was_suspended_(setup.was_suspended),
+      on_contact_(setup.on_contact),
       is_restart_(setup.is_restart),
       started_at_(now),
       grace_until_(now + setup.startup_timeout),

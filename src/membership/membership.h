@@ -38,6 +38,8 @@ class Membership {
     std::function<bool()> was_suspended;
     bool is_restart = false;  // an earlier incarnation has opened the network's routes
     size_t most_voters = thresholds::kMostVoters;
+    // If set, it is told of each datagram whose echo might renew its sender's lease, before any echo is sent.
+    std::function<void(Rank, Time)> on_contact{};
   };
 
   struct Outgoing {
@@ -116,9 +118,6 @@ class Membership {
     return vector_.listened(now) >= timing_.round_trip &&
            vector_.is_missed_since(view_.host_of(rank), now - timing_.pause_gap, now);
   }
-  std::vector<MissedHost> missed_hosts(Time now) const {
-    return is_member() && timing_.enforced ? evaluator_.missed_hosts(now) : std::vector<MissedHost>();
-  }
   bool congested(Time now) const { return is_member() && vector_.congested(now); }
   std::set<HostIndex> needed_hosts(Time now) const { return peers_.needed_hosts(now); }
   const Timing& timing() const { return timing_; }
@@ -181,6 +180,7 @@ class Membership {
   const Timing timing_;
   const Endpoint mine_;
   std::function<bool()> was_suspended_;
+  std::function<void(Rank, Time)> on_contact_;
   const bool is_restart_;
   const Time started_at_;
   Time grace_until_;  // for observers that have never been heard, and may not have started yet

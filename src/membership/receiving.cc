@@ -46,6 +46,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, Time now) {
   learn_verdicts(datagram.verdicts, now);
   view_.add_updates_of(datagram);
   if (!view_.living(from)) return;
+  if (on_contact_) on_contact_(from.rank, now);
 
   if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.heartbeat) {
     vector_.discount(jump, now);

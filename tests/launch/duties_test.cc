@@ -57,22 +57,15 @@ TEST_F(HostDuties, NoRankIsAdmittedWhileThereIsAStraggler) {
   EXPECT_TRUE(duties_.may_admit());
 }
 
-TEST_F(HostDuties, RanksOutliveTheLeaseOnlyWhileTheyAreWatched) {
+TEST_F(HostDuties, RanksAreKilledOnlyOnceTheyAreOutOfTime) {
   start();
   facts_.watched = true;
   facts_.has_lease = false;
   EXPECT_EQ(review(), Order::kNone);
-  facts_.watched = false;
+  facts_.is_out_of_time = true;
   EXPECT_EQ(review(), Order::kKill);
   EXPECT_EQ(duties_.report()->failure.value_or(Cause{}).kind, Cause::Kind::kConsequence);
   facts_ = {.has_lease = true};
-  EXPECT_EQ(review(), Order::kNone);
-}
-
-TEST_F(HostDuties, OrIfNoIncarnationCanFollow) {
-  record_.restarts = 0;
-  start();
-  facts_.has_lease = false;
   EXPECT_EQ(review(), Order::kNone);
 }
 

@@ -7,10 +7,10 @@ import unittest
 from endings_test import RESTARTS, EndingsTest
 from launching import MEMBER, PROGRAMS, Started, until
 
-# A killed rank ends the incarnation before anyone has missed the lost host, whose ranks are then given 6.2 s to notice.
-# The next incarnation is placed after the failure timeout.
+# A killed rank ends the incarnation before anyone has missed the lost host, whose ranks may have a lease of their own
+# for 6 s more. The next incarnation is placed after the failure timeout.
 FAILURE_TIMEOUT = "4s"
-WAITED_OUT = 6.1
+WAITED_OUT = 6.0
 
 
 class Overlap(EndingsTest):
@@ -18,8 +18,8 @@ class Overlap(EndingsTest):
         """Returns the survivors."""
         program = PROGRAMS / "launch_early_set_up", mode, self.stop_file, *arguments
         launchers = self.stepping(self.hosts(5, 5, *program, options=RESTARTS, FAILURE_TIMEOUT=FAILURE_TIMEOUT))
-        launchers.pop().crash()
         self.began = time.monotonic()
+        launchers.pop().crash()
         os.kill(int(launchers[1].out.split()[-1]), signal.SIGKILL)
         return launchers
 

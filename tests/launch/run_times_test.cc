@@ -5,7 +5,7 @@
 
 #include "bootstrap/control.h"
 #include "launcher/process/thresholds.h"
-#include "launcher/record/duties.h"
+#include "launcher/record/record.h"
 #include "launcher/record/thresholds.h"
 
 namespace halyard::launcher {
@@ -16,22 +16,13 @@ class TimesOfARun : public testing::Test {
   static constexpr Token kSelf = 7;
   static constexpr Time kStart{1h};
   static constexpr Duration kGrace = 10s;
-  static constexpr RunTimes::Ranks kWatched{true, true, true}, kFinalized{true, true, false}, kClosed{};
+  static constexpr Time kLeaseEnd = kStart + 5s;
+  static constexpr RunTimes::Ranks kWatched{true, true, true}, kUnwatched{true, true, false}, kClosed{};
+  static constexpr RunTimes::Ranks kFinalized{.are_running = true, .are_calm = true, .have_finalized = true};
 
-  // When Duties orders the kill, if the ranks are last watched at that time and the lease is never renewed.
-  Time kill_by_duties(Time watched_until, Time lease_end) {
-    record::Duties duties(kSelf, 0);
-    EXPECT_EQ(duties.review(record_, {.has_lease = true}), record::Duties::Order::kStart);
-    for (Time now = kStart; now < kStart + 1min; now += 10ms) {
-      if (now <= watched_until) times_.note_watched(now);
-      const record::Duties::Facts facts{.has_lease = now < lease_end,
-                                        .is_long_unleased = now - record::kWatchedBeyondLease >= lease_end,
-                                        .has_processes = true,
-                                        .watched = now <= watched_until,
-                                        .has_just_finalized = times_.was_watched_within(kUnleasedAfterFinalize, now)};
-      if (duties.review(record_, facts) == record::Duties::Order::kKill) return now;
-    }
-    return kNever;
+  KillDeadline deadline(const RunTimes::Ranks& ranks, std::span<const Token> next_keepers = {}) const {
+    return times_.kill_deadline(record_, record_.worlds.at(0), {.lease_end = kLeaseEnd, .next_keepers = next_keepers},
+                                ranks);
   }
 
   const std::array<Applicant, 2> founders_{{{.contact = {kSelf}, .restarts = 1}, {.contact = {8}}}};
@@ -39,26 +30,50 @@ class TimesOfARun : public testing::Test {
   RunTimes times_{2s, kGrace, kStart};
 };
 
-TEST_F(TimesOfARun, TheGuardOfAStoppedLauncherKillsWhenThatWouldHave) {
-  const Time lease_end = kStart + 5s;
+TEST_F(TimesOfARun, RanksOutliveTheLeaseOnlyWhileTheyAreWatched) {
+  times_.note_watched(kLeaseEnd);
+  EXPECT_EQ(deadline(kWatched).watched, kNever);
+  EXPECT_EQ(deadline(kWatched).unwatched, kLeaseEnd);
+  EXPECT_EQ(deadline(kUnwatched).watched, kLeaseEnd);
+  EXPECT_EQ(deadline(kClosed).watched, kLeaseEnd);
+}
+
+TEST_F(TimesOfARun, RanksThatHaveFinalizedOutliveItOnlyForAMoment) {
   for (const uint32_t tasks : {0, 1}) {
     record_.tasks.count = tasks;
+    const Time latest = tasks == 0 ? kNever : kLeaseEnd + record::kWatchedBeyondLease;
     for (Time watched_until = kStart; watched_until < kStart + 20s; watched_until += 500ms) {
-      const Time killed_at = kill_by_duties(watched_until, lease_end);
-      EXPECT_EQ(times_.kill_deadline(record_, lease_end, kFinalized).watched, killed_at);
+      times_.note_watched(watched_until);
+      EXPECT_EQ(deadline(kFinalized).watched, std::clamp(watched_until + kUnleasedAfterFinalize, kLeaseEnd, latest));
     }
-    EXPECT_EQ(times_.kill_deadline(record_, lease_end, kWatched).watched, kill_by_duties(kNever, lease_end));
-    EXPECT_EQ(times_.kill_deadline(record_, lease_end, kWatched).unwatched, lease_end);
-    EXPECT_EQ(times_.kill_deadline(record_, lease_end, kClosed).watched, lease_end);
+  }
+}
+
+TEST_F(TimesOfARun, WatchedRanksGoByTheClockIfTheKeepersCouldGoOnWithoutThem) {
+  const std::vector<Token> one_spare{kSelf, 8, 20}, mostly_spares{kSelf, 20, 21};
+  record_.keepers = one_spare;
+  EXPECT_EQ(deadline(kWatched).watched, kNever);
+  EXPECT_EQ(deadline(kWatched, mostly_spares).watched, kLeaseEnd + record::kWatchedBeyondLease);
+  record_.keepers = mostly_spares;
+  EXPECT_EQ(deadline(kWatched).watched, kLeaseEnd + record::kWatchedBeyondLease);
+  EXPECT_EQ(deadline(kWatched, one_spare).watched, kLeaseEnd + record::kWatchedBeyondLease);
+}
+
+TEST_F(TimesOfARun, RanksWithALongerTimeoutThanTheirLauncherOrNoneOutliveNoLease) {
+  for (const Duration timeout : {0s, 3s}) {
+    RunTimes times(2s, kGrace, kStart);
+    times.note_failure_timeout(timeout);
+    EXPECT_EQ(times.kill_deadline(record_, record_.worlds.at(0), {.lease_end = kLeaseEnd}, kWatched).watched,
+              kLeaseEnd);
   }
 }
 
 TEST_F(TimesOfARun, NoRankNeedsALeaseIfNoIncarnationCanFollow) {
   record_.ending = Cause();
-  EXPECT_EQ(times_.kill_deadline(record_, kStart, kClosed).unwatched, kNever);
+  EXPECT_EQ(deadline(kClosed).unwatched, kNever);
   record_.ending.reset();
   record_.restarts = 0;
-  EXPECT_EQ(times_.kill_deadline(record_, kStart, kClosed).unwatched, kNever);
+  EXPECT_EQ(deadline(kClosed).unwatched, kNever);
 }
 
 TEST_F(TimesOfARun, ATaskHearsOfACutAtTheEndOfItsLeaseUnlessAFullLinkExplainsIt) {

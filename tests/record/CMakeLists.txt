@@ -1,7 +1,7 @@
 add_subdirectory(unit)
 
 add_executable(record_sim main.cc judge.cc pool.cc ranks.cc resizing.cc survey.cc trial.cc)
-target_link_libraries(record_sim PRIVATE halyard_launcher_paxos)
+target_link_libraries(record_sim PRIVATE halyard_launcher_paxos halyard_launcher_world)
 
 foreach(weather calm moves shutdown cut storm stopped returning)
   add_test(NAME record.${weather} COMMAND record_sim ${weather} 1 400)

@@ -5,6 +5,8 @@
 
 #include "launcher/paxos/node.h"
 #include "launcher/record/duties.h"
+#include "launcher/record/old_ranks.h"
+#include "launcher/world/run_times.h"
 #include "membership/sim/dice.h"
 
 namespace halyard::sim {
@@ -23,7 +25,6 @@ struct Processes {
   Time finalized_at = kLongAgo;
   Time failed_at = kLongAgo;       // when they reported a failure
   bool awaits_stragglers = false;  // at the end of an early set-up
-  bool were_watched = false;       // when their launcher last ran
 };
 
 // One incarnation of one world.
@@ -35,9 +36,13 @@ struct Life {
 
 // What one machine has of one world.
 struct Part {
-  Part(Token token, WorldId world) : duties(token, world) {}
+  Part(Token token, WorldId world, bool is_task) : duties(token, world), vigil(Timing().failure_timeout, is_task) {}
 
   Duties duties;
+  Vigil vigil;
+  std::optional<RunTimes> times;
+  KillDeadline guards_deadline;  // on the machine's clock, as of when its launcher last ran
+  bool has_entered_finalize = false;
   Processes processes;
   Version placed_in = 0;       // it is kept at least until the machine has that version
   bool is_cut_off = false;     // its ranks, as they were last looked at

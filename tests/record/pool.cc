@@ -33,11 +33,11 @@ Pool::Pool(Dice& dice, int hosts, uint32_t restarts, const Tasks& tasks, Rank ra
     founders.push_back({{add_machine().token}, index, restarts});
   const Record first =
       found_job(dice.word(), ranks > 0 ? ranks : hosts * 3 + dice.between(0, hosts), founders, tasks, range);
-  judge_.see_version(first, true);
+  for (const Life life : judge_.see_version(first, true)) worlds_[life] = first.worlds.at(life.world);
   const Record few = with_only_keepers(first);
   for (const Applicant& founder : founders) {
     Machine& each = machine(founder.contact.token);
-    if (!first.has_tasks()) each.parts.try_emplace(0, each.token, 0);
+    if (!first.has_tasks()) each.parts.try_emplace(0, each.token, 0, false);
     each.has_part_of_record = hosts > kMostWholeCopies && !few.members.contains(each.token);
     Record own = each.has_part_of_record ? few : first;
     own.members[each.token] = *first.member(each.token);
@@ -126,8 +126,9 @@ void Pool::run_launcher(Machine& machine) {
   }
   if (node.lease_end() > clock)
     next = std::min(next, node.lease_end());
-  else if (task_length != 0s && node.lease_end() + kWatchedBeyondLease > clock)
+  else if (node.lease_end() + kWatchedBeyondLease > clock)
     next = std::min(next, node.lease_end() + kWatchedBeyondLease);
+  for (const auto& [id, part] : machine.parts) next = std::min(next, part.vigil.due());
   next = std::max(next - machine.clock_offset, now_ + 10us);
   if (machine.wake_at > now_ && machine.wake_at <= next) return;
   machine.wake_at = next;
@@ -149,25 +150,47 @@ void Pool::judge_record(Machine& machine) {
                    world.closed ? " closed" : "", fmt::join(world.hosts(), " "), world.stragglers.size(), world.move,
                    world.cause.text);
   }
-  for (const Life life : judge_.see_version(known, dice_.chance((has_faults ? 16.0 : 0.1) / machines_.size())))
+  for (const Life life : judge_.see_version(known, dice_.chance((has_faults ? 16.0 : 0.1) / machines_.size()))) {
+    worlds_[life] = known.worlds.at(life.world);
     for (const Token host : judge_.hosts_of(life))
-      by_token_.at(host)->parts.try_emplace(life.world, host, life.world).first->second.placed_in = known.version;
+      by_token_.at(host)->parts.try_emplace(life.world, host, life.world, known.has_tasks()).first->second.placed_in =
+          known.version;
+  }
+}
+
+// As WorldPart does.
+Duties::Facts Pool::facts_of(Machine& machine, WorldId id, Part& part) {
+  static const World over;
+  const Record& known = *machine.node->record();
+  const World& world = known.worlds.contains(id) ? known.worlds.at(id) : over;
+  const Time clock = now_ + machine.clock_offset;
+  const Stage stage = part.processes.stage;
+  if (part.times) {
+    if (stage == Stage::kStepping) part.times->note_watched(clock);
+    part.guards_deadline = part.times->kill_deadline(
+        known, world, {.lease_end = machine.node->lease_end(), .next_keepers = machine.node->next_keepers()},
+        {.are_running = part.duties.state() == Duties::State::kRunning,
+         .are_calm = stage != Stage::kEnding,
+         .are_watched = stage == Stage::kStepping,
+         .have_finalized = stage == Stage::kFinalizing});
+    if (const Life life{id, part.processes.incarnation};
+        stage == Stage::kNone && !part.vigil.knows_end_of(life.incarnation))
+      part.vigil.note_end(worlds_.at(life), contacts_of(machine, life), clock);
+  }
+  return {.has_lease = machine.node->lease_end() > clock,
+          .is_out_of_time = clock >= part.guards_deadline.watched,
+          .has_processes = stage != Stage::kNone,
+          .watched = stage == Stage::kStepping,
+          .congested = network.is_congested,
+          .readiness = stage == Stage::kFinalizing ? WorldReport::Readiness::kBusy : readiness,
+          .outwaited = part.vigil.review(world, clock)};
 }
 
 void Pool::follow_orders(Machine& machine, WorldId id, Part& part) {
   const Record& known = *machine.node->record();
   Processes& processes = part.processes;
   for (;;) {
-    const Duties::Order order = part.duties.review(
-        known, {.has_lease = machine.node->lease_end() > now_ + machine.clock_offset,
-                .is_long_unleased = machine.node->lease_end() <= now_ + machine.clock_offset - kWatchedBeyondLease,
-                .has_processes = processes.stage != Stage::kNone,
-                .watched = processes.stage == Stage::kStepping,
-                .has_just_finalized =
-                    processes.stage == Stage::kFinalizing && now_ < processes.finalized_at + kUnleasedAfterFinalize,
-                .congested = network.is_congested,
-                .readiness = processes.stage == Stage::kFinalizing ? WorldReport::Readiness::kBusy : readiness});
-    processes.were_watched = processes.stage == Stage::kStepping;
+    const Duties::Order order = part.duties.review(known, facts_of(machine, id, part));
     if (order == Duties::Order::kNone) break;
     if (order == Duties::Order::kKill) processes.stage = Stage::kNone;
     if (order == Duties::Order::kEnd && processes.stage != Stage::kNone)
@@ -176,6 +199,8 @@ void Pool::follow_orders(Machine& machine, WorldId id, Part& part) {
     if (order == Duties::Order::kStart) {
       processes = {Stage::kSpawning, known.worlds.at(id).incarnation, now_ + dice_.up_to(100ms)};
       const Life life{id, processes.incarnation};
+      part.times.emplace(Timing().failure_timeout, 0s, now_ + machine.clock_offset);
+      part.has_entered_finalize = false;
       living_[life] = now_;
       judge_.see_start(machine, life);
       if (known.has_tasks()) judge_admission(life);  // its program need not call halyard_init

@@ -68,13 +68,14 @@ class Pool {
   void deliver(Token from, Machine& to, const Bytes& message);
   void judge_record(Machine& machine);
   void do_duties(Machine& machine);
+  Duties::Facts facts_of(Machine& machine, WorldId id, Part& part);
   void follow_orders(Machine& machine, WorldId id, Part& part);
 
   // In ranks.cc.
   bool has_ranks_cut_off(const Machine& host) const { return host.is_beyond_cut && !network.passes_ranks; }
   void tick_ranks();
   Time tick_incarnation(Life life);  // returns when it is next due, or kNever once no process is left
-  std::map<Token, Duration> missed_hosts(Life life, bool beyond_cut);
+  Contacts contacts_of(const Machine& host, Life life);
   void detect_failures(Life life, bool beyond_cut);
   void advance_stage(Machine& machine, Life life, Processes::Stage least);
   void enforce_lease(Machine& host, Life life);
@@ -89,6 +90,7 @@ class Pool {
   std::unordered_map<Token, Machine*> by_token_;
   std::map<Token, int> fuses_;
   std::map<std::pair<Life, Token>, std::array<Time, 2>> heard_;  // by the ranks on each side of the cut
+  std::map<Life, World> worlds_;                                 // as they were placed
   std::map<Life, Time> living_;                                  // and when each is next to be looked at
   size_t machines_on_ = 0;
   Judge judge_;

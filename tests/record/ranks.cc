@@ -56,16 +56,17 @@ Time Pool::tick_incarnation(Life life) {
   return !has_faults && least == Stage::kStepping ? due : now_;
 }
 
-// What OrphanKiller does for a launcher that is stopped, from the lease and the stage that the launcher last knew.
+// What OrphanKiller does for a launcher that is stopped, with the deadline that it last had from it.
 void Pool::enforce_lease(Machine& host, Life life) {
   Part* part = host.part_in(life);
-  if (!part || !host.runs(now_) || host.runs_launcher(now_) || host.node->record()->ending) return;
+  if (!part || !host.runs(now_) || host.runs_launcher(now_)) return;
   Processes& processes = part->processes;
-  const Time lease_end = host.node->lease_end() - host.clock_offset;
-  Time spared_until = processes.stage == Stage::kStepping && processes.were_watched ? kNever : processes.failed_at;
-  if (processes.stage == Stage::kFinalizing) spared_until = processes.finalized_at + kUnleasedAfterFinalize;
-  const Time latest = task_length == 0s ? kNever : lease_end + kWatchedBeyondLease;
-  if (processes.stage == Stage::kNone || now_ - kGuardsLateness < std::clamp(spared_until, lease_end, latest)) return;
+  const Time late = now_ - kGuardsLateness;
+  const bool is_spared =
+      processes.stage == Stage::kStepping || late < processes.failed_at ||
+      (processes.stage == Stage::kFinalizing && late < processes.finalized_at + kUnleasedAfterFinalize);
+  const Time deadline = is_spared ? part->guards_deadline.watched : part->guards_deadline.unwatched;
+  if (processes.stage == Stage::kNone || late + host.clock_offset < deadline) return;
   processes.stage = Stage::kNone;
   part->duties.note_failure({.kind = Cause::Kind::kConsequence, .host = host.token, .text = "killed by the guard"});
 }
@@ -121,6 +122,8 @@ void Pool::advance_stage(Machine& host, Life life, Stage least) {
       return;
     case Stage::kStepping:
       if (least < Stage::kStepping || now_ < (task_length == 0s ? work_ends_at : processes.next_stage_at)) return;
+      for (const Token token : judge_.hosts_of(life))  // all have entered the barrier
+        if (Part* other = machine(token).part_in(life)) other->has_entered_finalize = true;
       processes.stage = Stage::kFinalizing;
       processes.finalized_at = now_;
       processes.next_stage_at = now_ + dice_.up_to(work_after_finalize);
@@ -138,18 +141,17 @@ void Pool::advance_stage(Machine& host, Life life, Stage least) {
   }
 }
 
-// Those whose verdicts are near, with the time until then. A host that crosses the cut brings word of those behind it.
-std::map<Token, Duration> Pool::missed_hosts(Life life, bool beyond_cut) {
-  Time crossed_at = kLongAgo;
-  for (const Token token : judge_.hosts_of(life))
-    if (const Part* part = machine(token).part_in(life); part && part->is_cut_off == beyond_cut)
-      crossed_at = std::max(crossed_at, part->crossed_at);
-  std::map<Token, Duration> missed;
-  for (const Token token : judge_.hosts_of(life))
-    if (const Time heard = std::max(heard_[{life, token}][beyond_cut], crossed_at); now_ - heard > 1650ms)
-      missed[token] = std::max<Duration>(heard + 2050ms - now_, 0s);
-  if (2 * missed.size() >= judge_.hosts_of(life).size()) missed.clear();
-  return missed;
+// A host that has crossed the cut has heard the other side until then.
+Contacts Pool::contacts_of(const Machine& host, Life life) {
+  const Part& part = host.parts.at(life.world);
+  Contacts contacts{.may_have_finalized = part.has_entered_finalize};
+  const std::vector<Token>& hosts = judge_.hosts_of(life);
+  for (const Share& share : worlds_.at(life).placement) {
+    const HostIndex index = task_length == 0s ? share.index : std::ranges::find(hosts, share.host) - hosts.begin();
+    if (const auto heard = heard_.find({life, share.host}); heard != heard_.end())
+      contacts.heard_at[index] = std::max(heard->second[part.is_cut_off], part.crossed_at) + host.clock_offset;
+  }
+  return contacts;
 }
 
 // The verdicts come as early as they ever do, and those whom they name find out as late as is allowed.
@@ -167,7 +169,6 @@ void Pool::detect_failures(Life life, bool beyond_cut) {
   }
   if (silent.empty()) return;
   const bool has_majority = 2 * silent.size() < judge_.hosts_of(life).size();
-  const auto missed = missed_hosts(life, beyond_cut);
   Machine* const first_accused = dice_.one_of(silent);
   could_differ |= has_majority && silent.size() > 1 && observers.size() > 1;
   for (Machine* observer : observers) {
@@ -177,10 +178,9 @@ void Pool::detect_failures(Life life, bool beyond_cut) {
       continue;
     }
     Machine& accused = *(observers_differ ? dice_.one_of(silent) : first_accused);
-    for (const auto& [token, until_verdict] : missed) part.duties.note_silent(token, until_verdict);
     if (Part* its = accused.part_in(life))
       its->processes.evicted_at = std::min(its->processes.evicted_at, now_ + 900ms);
-    part.duties.note_silent(accused.token);
+    part.duties.note_silence();
     fail(part, Cause::Kind::kVerdict, accused.token);
     run_launcher(*observer);
   }

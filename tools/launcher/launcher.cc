@@ -23,7 +23,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
                    const LaunchHooks& hooks)
     : token_(random_word() | Token{1} << 63),
       timing_{settings.failure_timeout == 0s ? settings.rejoin_timeout : settings.failure_timeout,
-              settings.startup_timeout},
+              settings.startup_timeout, settings.failure_timeout != 0s},
       spawner_(options, settings, command),
       children_(2 * options.ranks + record::kMostRanksByResizing, settings),
       slots_(options.tasks > 0 ? options.block_of(0).count : 0),
@@ -222,14 +222,10 @@ record::HostReport Launcher::follow_record() {
     node_->handle(shown, encoding::encode(record::Envelope{0, record::Redirect{shown}}), now());
   if (record->keepers.size() > 2) awaits_vote_until_ = kLongAgo;
   report.lacks_ports = station_.lacks_ports(*record);
-  const Circumstances circumstances{node_->lease_end(),
-                                    now() < node_->lease_end(),
-                                    now() - record::kWatchedBeyondLease >= node_->lease_end(),
-                                    input_copies_.update(*record),
-                                    shutdown_.stop(),
-                                    now() < awaits_vote_until_ || places_absent_host(*record),
-                                    mesh_.heard_at(),
-                                    report.lacks_ports};
+  const Circumstances circumstances{node_->lease_end(),    now() < node_->lease_end(),
+                                    node_->next_keepers(), input_copies_.update(*record),
+                                    shutdown_.stop(),      now() < awaits_vote_until_ || places_absent_host(*record),
+                                    mesh_.heard_at(),      report.lacks_ports};
   for (auto& [id, world] : worlds_) world.free_slots();
   for (auto& [id, world] : worlds_) {
     world.update(*record, circumstances, now());

@@ -74,6 +74,7 @@ void World::start(Process& process) {
   Membership::Setup setup{endpoints_, process.rank, process.endpoint, failure_timeout_, kStartupTimeout};
   setup.most_voters = most_voters;
   setup.was_suspended = [this] { return suspended; };
+  if (on_contact) setup.on_contact = [&](Rank peer, Time when) { on_contact(process, endpoints_[peer].host, when); };
   process.membership = std::make_unique<Membership>(setup, now_);
   wake(process, now_);
 }

@@ -117,6 +117,8 @@ class World {
   std::function<bool(Machine from, Machine to)> loses_heartbeats = [](HostIndex, HostIndex) { return false; };
   std::function<bool(HostIndex)> finds_congestion = [](HostIndex) { return false; };  // by its processes' pings
 
+  std::function<void(const Process&, HostIndex with, Time when)> on_contact;  // as for its ContactLog
+
   Traffic traffic;
   std::unordered_map<Machine, uint64_t> wire_bytes;  // sent to other machines, with all headers
   size_t host_pairs_used() const { return warm_from_.size(); }

@@ -31,6 +31,13 @@ Time Keeper::poll(Time now) {
   return next_round_;
 }
 
+std::span<const Token> Keeper::next_keepers() const {
+  if (accepted_.after != log_.version()) return {};
+  for (const Change& change : accepted_.entry)
+    if (const auto* next = std::get_if<SetKeepers>(&change)) return next->keepers;
+  return {};
+}
+
 // A leader that has given up, or given up its vote, is not waited for.
 Time Keeper::leaderless_from() const {
   return followed_at_ + (log_.record().is_keeper(promised_.leader) && given_up_ != promised_ ? kLeaderSilence : 0ms);

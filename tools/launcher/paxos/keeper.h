@@ -42,6 +42,8 @@ class Keeper {
   // No other term's `led_until` is later than this.
   Time others_led_until() const { return others_led_until_; }
   Term term() const { return promised_; }
+  // Those that it has accepted for the next version, which may have been chosen without its knowing. Usually none.
+  std::span<const Token> next_keepers() const;
   bool has_proposal() const { return proposal_.has_value(); }
   // Only while it leads, and has no proposal.
   void propose(Entry entry, Time now);

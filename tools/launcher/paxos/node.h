@@ -35,6 +35,8 @@ class Node {
   // See WorldReport. It also tells how long this launcher has been out of touch with a majority. On one host it is
   // kNever.
   Time lease_end() const { return log_.record().hosts == 1 ? kNever : lease_end_; }
+  // As in Keeper. It is valid until the next input.
+  std::span<const Token> next_keepers() const { return keeper_.next_keepers(); }
   // The job has ended, or this launcher has left it, and the others no longer need this one to learn that.
   bool may_exit(Time now) const;
   bool leads(Time now) const { return now - keeper_.led_until() < periods().lease; }

@@ -142,7 +142,8 @@ void TaskPlan::complete(const Situation& situation, Entry& entry, std::map<World
     }
   }
   for (const auto& [id, world] : waiting) {
-    if (std::ranges::any_of(world.stragglers, &Straggler::may_be_watched)) continue;  // it would hold idle slots
+    // One that was lost whole would hold idle slots.
+    if (std::ranges::count(world.stragglers, Straggler::Bound::kClock, &Straggler::bound) > 0) continue;
     std::vector<Share> placement = room.take(world.former, hosts_to_avoid(record, world));
     if (placement.empty()) return take_from_later_tasks(situation, id, world, std::move(room), times);
     entry.push_back(PlaceTask{id, std::move(placement)});

@@ -5,6 +5,7 @@
 #include "launcher/planner/member_plan.h"
 #include "launcher/planner/resize_plan.h"
 #include "launcher/planner/standstill.h"
+#include "launcher/record/old_ranks.h"
 
 namespace halyard::launcher::record {
 
@@ -30,16 +31,8 @@ WorldPlan::WorldPlan(const Situation& situation, WorldId id, WorldTimes& times)
 
   const Time now = situation.survey.now;
   if (times.incarnation != world_.incarnation)
-    times = {.incarnation = world_.incarnation,
-             .opened = now,
-             .closed_in = times.closed_in,
-             .closed = times.closed,
-             .clear_hosts = times.clear_hosts,
-             .cleared = times.cleared};
-  if (std::exchange(times.closed_in, world_.closed_in) != world_.closed_in) times.closed = now, times.clear_hosts = 0;
-  const size_t clear = std::ranges::count_if(
-      world_.stragglers, [&](const Straggler& each) { return has_cleared(situation, each.host, id); });
-  if (std::exchange(times.clear_hosts, clear) != clear) times.cleared = now;
+    times = {.incarnation = world_.incarnation, .opened = now, .closed_in = times.closed_in, .closed = times.closed};
+  if (std::exchange(times.closed_in, world_.closed_in) != world_.closed_in) times.closed = now;
   if (any(&WorldReport::watched)) times.watched = std::min(times.watched, now);
 }
 
@@ -53,10 +46,7 @@ std::optional<Cause> WorldPlan::ending() const {
   return std::nullopt;
 }
 
-// Watched ranks outlive their host's lease. They notice that the others have gone as they would notice any failure.
-Close WorldPlan::close(Cause cause) const {
-  return {id_, std::move(cause), kGraceBeforeRestart + situation_.periods.lease + kRollCall};
-}
+Close WorldPlan::close(Cause cause) const { return {id_, std::move(cause)}; }
 
 Cause WorldPlan::loss_of(Token host) const {
   const Share& share = *std::ranges::find(world_.placement, host, &Share::host);
@@ -139,18 +129,31 @@ std::optional<Cause> WorldPlan::lack_of_ports() const {
   return std::nullopt;
 }
 
-// The ranks of a lost host notice when the others have gone. Straggler::after_closing allows those all their grace, so
-// a wait that counts from when they are known to have gone is usually the shorter.
 bool WorldPlan::have_stragglers_gone() const {
-  bool have_noticed = true;
+  std::map<Incarnation, std::set<Outwaited>> by_survivors;
+  return std::ranges::all_of(world_.stragglers, [&](const Straggler& each) {
+    if (has_cleared(situation_, each.host, id_)) return true;
+    std::set<Outwaited>& outwaited = by_survivors[each.incarnation];
+    if (outwaited.empty()) outwaited = outwaited_by_survivors(each.incarnation);
+    const StragglerFacts facts{.leased_at = situation_.leased_at(each.host),
+                               .opened_at = times_.opened,
+                               .is_outwaited_by_all = !outwaited.empty() && !outwaited.contains(Outwaited::kNothing),
+                               .is_deserted = outwaited.contains(Outwaited::kDesertion)};
+    return situation_.survey.now > end_of_old_ranks(record_, situation_.periods, each.bound, facts);
+  });
+}
+
+std::set<Outwaited> WorldPlan::outwaited_by_survivors(Incarnation incarnation) const {
+  std::set<Outwaited> outwaited;
   for (const Straggler& each : world_.stragglers) {
-    if (has_cleared(situation_, each.host, id_)) continue;
-    const Duration beyond_lease = each.may_be_watched ? kWatchedBeyondLease : 0s;
-    if (situation_.since(situation_.leased_at(each.host)) - beyond_lease <= situation_.periods.lease + kClockMargin)
-      return false;
-    have_noticed &= situation_.since(times_.closed) >= each.after_closing;
+    const bool was_lost = each.incarnation == incarnation && each.bound != Straggler::Bound::kLease;
+    if (was_lost || incarnation < each.since || incarnation > each.incarnation) continue;
+    const Observation* seen = situation_.survey.of(each.host);
+    const WorldReport* report = seen ? seen->report.of(id_) : nullptr;
+    const bool has_answered = report && report->outwaited.contains(incarnation);
+    outwaited.insert(has_answered ? report->outwaited.at(incarnation) : Outwaited::kNothing);
   }
-  return have_noticed || (times_.clear_hosts > 0 && situation_.since(times_.cleared) >= situation_.periods.desertion);
+  return outwaited;
 }
 
 std::optional<Cause> WorldPlan::reason_to_leave() const {
@@ -379,7 +382,7 @@ Entry WorldPlan::reopen_task(const Cause& cause) const {
   if (record_.restarts == 0) return give_up(cause, "");
   if (const std::string_view why = why_not_restart(cause); counts && !why.empty()) return give_up(cause, why);
   if (counts && backs_off()) return {};
-  return {Open{id_, {}, cause, have_met(), counts, sooner_stragglers(), is_extra(cause)}};
+  return {Open{id_, {}, cause, have_met(), counts, lost_hosts(), is_extra(cause)}};
 }
 
 std::optional<Entry> WorldPlan::call_the_roll() const {
@@ -391,9 +394,7 @@ std::optional<Entry> WorldPlan::call_the_roll() const {
     if (!member || (is_heard && situation_.survey.of(host)->version >= world_.closed_in)) continue;
     if (!losses) losses.emplace();
     const bool is_silent = !is_heard && situation_.since(situation_.leased_at(host)) >= situation_.periods.silence;
-    const auto has_missed_it = [&](const WorldReport* each) { return each->silent.contains(host); };
-    const bool is_replaceable =
-        is_silent && std::ranges::any_of(reports_, has_missed_it) && situation_.has_free_spare();
+    const bool is_replaceable = is_silent && any(&WorldReport::has_missed_a_host) && situation_.has_free_spare();
     const Duration patience = is_replaceable ? kRollCallAfterVerdict
                               : is_silent    ? kRollCall
                                              : situation_.periods.long_silence;
@@ -518,25 +519,13 @@ void WorldPlan::avoid_failed_starts(const Cause& cause, Record& next) const {
   }
 }
 
-// Ranks are watched only once every host's have met. And those that the others have found silent are about to find
-// themselves cut off. But if no host has answered, the ranks may have nothing to notice.
-std::vector<Straggler> WorldPlan::sooner_stragglers() const {
-  std::map<Token, Duration> silent;
-  for (const WorldReport* report : reports_)
-    for (const auto& [host, after] : report->silent)
-      if (!silent.contains(host) || after < silent[host]) silent[host] = after;
-  const bool is_lost_whole = std::ranges::none_of(hosts_, [&](Token host) { return record_.member(host); });
-  std::vector<Straggler> sooner;
-  for (const Token host : hosts_) {
-    if (record_.member(host)) continue;
-    if (is_lost_whole && record_.has_tasks())
-      sooner.push_back({.host = host, .may_be_watched = true});
-    else if (silent.contains(host))
-      sooner.push_back({host, std::min(silent[host] + kEndAfterVerdict, close({}).after_closing)});
-    else if (!have_met())
-      sooner.push_back({host, 0s});
-  }
-  return sooner;
+// Ranks are watched only once every host's have met.
+LostHosts WorldPlan::lost_hosts() const {
+  std::set<Token> lost;
+  for (const Token host : hosts_)
+    if (!record_.member(host) && std::ranges::count(world_.finished, host) == 0) lost.insert(host);
+  if (lost.empty() || !have_met()) return {};
+  return {{lost.begin(), lost.end()}, bound_for(record_, world_, lost)};
 }
 
 // Whether halyard_init may have returned anywhere. The hosts that are left have all answered since the closing.
@@ -556,7 +545,7 @@ Entry WorldPlan::open(Record next, const Layout& layout, const Cause& cause, boo
     entry.push_back(SetResizing{next.resizing, next.shape == record_.shape ? std::nullopt : std::optional(next.shape)});
   for (const auto& [host, member] : next.members)
     if (encoding::encode(member) != encoding::encode(*record_.member(host))) entry.push_back(SetMember{member});
-  entry.push_back(Open{id_, layout.guests, cause, have_met(), counts, sooner_stragglers(), is_extra(cause)});
+  entry.push_back(Open{id_, layout.guests, cause, have_met(), counts, lost_hosts(), is_extra(cause)});
   return entry;
 }
 

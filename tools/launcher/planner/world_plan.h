@@ -22,8 +22,6 @@ struct WorldTimes {
   std::optional<WorldId> yields_to{};  // an earlier task that needs its slots; TaskPlan says so
   Version closed_in = 0;
   Time closed = kNever;
-  size_t clear_hosts = 0;  // the stragglers that have since said that they have no old process
-  Time cleared = kNever;   // the latest of them
 };
 
 // It lives for one plan.
@@ -46,6 +44,7 @@ class WorldPlan {
   std::optional<Cause> stalled_start();
   std::optional<Cause> lack_of_ports() const;
   bool have_stragglers_gone() const;
+  std::set<Outwaited> outwaited_by_survivors(Incarnation incarnation) const;
   std::optional<Cause> reason_to_leave() const;
   std::optional<Cause> reason_to_move() const;
   Entry plan_move();
@@ -74,7 +73,7 @@ class WorldPlan {
   std::string_view why_not_restart(const Cause& cause) const;  // empty if it may
   bool is_extra(const Cause& cause) const;                     // as in Open
   uint32_t restarts_left(const Cause& cause) const;
-  std::vector<Straggler> sooner_stragglers() const;
+  LostHosts lost_hosts() const;
   Entry open(Record next, const Layout& layout, const Cause& cause, bool counts) const;
 
   const Situation& situation_;

@@ -88,9 +88,9 @@ class OrphanKiller::Guard {
     if (setsockopt(held.reports.get(), SOL_SOCKET, SO_PEEK_OFF, &from_the_first, sizeof from_the_first) != 0)
       return false;
     for (Report report; recv(held.reports.get(), &report, sizeof report, MSG_PEEK | MSG_DONTWAIT) > 0;) {
-      using enum Report::Kind;
       if (report.tells_of_failure()) return true;
-      if (report.kind != kFinalized && report.kind != kExiting) continue;
+      if (report.kind == Report::Kind::kExiting && held.finalized_at == kNever) return true;
+      if (report.kind != Report::Kind::kFinalized) continue;
       // The keepers' wait counts from then, and not from this look. An older library gives no time.
       held.finalized_at = std::min({held.finalized_at, now(), report.step == 0 ? kNever : Time(Duration(report.step))});
     }

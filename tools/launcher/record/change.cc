@@ -1,6 +1,6 @@
 #include "launcher/record/change.h"
 
-#include <set>
+#include <map>
 
 #include "bootstrap/launcher_page.h"
 #include "launcher/record/thresholds.h"
@@ -12,6 +12,13 @@ template <typename Item>
 void add_to_latest(std::vector<Item>& latest, const Item& item) {
   if (latest.size() == kAnswersKept) latest.erase(latest.begin());
   latest.push_back(item);
+}
+
+// It can no longer be asked what it had heard of the lost ones.
+void drop_straggler(World& world, Token host) {
+  if (std::erase_if(world.stragglers, [&](const Straggler& each) { return each.host == host; }) == 0) return;
+  for (Straggler& each : world.stragglers)
+    if (each.bound == Straggler::Bound::kOwnLease) each.bound = Straggler::Bound::kVerdict;
 }
 
 void carry_out(Record& record, const SetMember& change) {
@@ -28,7 +35,7 @@ void carry_out(Record& record, const Departure& departure) {
   record.departures.push_back(departure);
   if (departure.lost) return;
   for (auto& [id, world] : record.worlds) {
-    std::erase_if(world.stragglers, [&](const Straggler& each) { return each.host == departure.host; });
+    drop_straggler(world, departure.host);
     if (world.uses(departure.host)) world.finished.push_back(departure.host);
   }
 }
@@ -48,11 +55,14 @@ void carry_out(Record& record, const Close& change) {
   world.closed_in = record.version;
   world.cause = change.cause;
   world.move = 0;
-  const std::vector<Token> hosts = world.hosts();
-  const std::set<Token> used(hosts.begin(), hosts.end());
-  std::erase_if(world.stragglers, [&](const Straggler& each) { return used.contains(each.host); });
-  for (const Token host : hosts)
-    if (std::ranges::count(world.finished, host) == 0) world.stragglers.push_back({host, change.after_closing});
+  std::map<Token, size_t> places;
+  for (const Straggler& each : world.stragglers) places.emplace(each.host, places.size());
+  for (const Token host : world.hosts()) {
+    if (const auto place = places.find(host); place != places.end())
+      world.stragglers[place->second] = {host, world.stragglers[place->second].since, world.incarnation};
+    else if (std::ranges::count(world.finished, host) == 0)
+      world.stragglers.push_back({host, world.incarnation, world.incarnation});
+  }
 }
 
 void carry_out(Record& record, const Open& change) {
@@ -147,8 +157,8 @@ void reopen(World& world, const Open& change) {
   world.shown += change.met;
   world.failures += change.counts;
   world.restarts_in_a_row += change.counts;
-  for (const Straggler& sooner : change.sooner)
-    std::ranges::replace(world.stragglers, sooner.host, sooner, &Straggler::host);
+  for (Straggler& each : world.stragglers)
+    if (std::ranges::count(change.lost.hosts, each.host) > 0) each.bound = change.lost.bound;
   world.former = std::exchange(world.placement, {});
 }
 

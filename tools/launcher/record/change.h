@@ -26,8 +26,14 @@ struct AskToMove {
 struct Close {
   WorldId world = 0;
   Cause cause;
-  Duration after_closing{};  // as in Straggler
-  HALYARD_FIELDS(world, cause, after_closing)
+  HALYARD_FIELDS(world, cause)
+};
+
+// Those of a closed incarnation that may not know of the closing, and whose ranks may be watched.
+struct LostHosts {
+  std::vector<Token> hosts;
+  Straggler::Bound bound = Straggler::Bound::kLease;
+  HALYARD_FIELDS(hosts, bound)
 };
 
 // Each index's ranks go to its holder, so only the others are listed. A task waits until it is placed.
@@ -37,10 +43,10 @@ struct Open {
   // The rest are about the incarnation before.
   Cause cause;
   bool met = false;
-  bool counts = false;            // against --restarts
-  std::vector<Straggler> sooner;  // its hosts whose processes are known to end otherwise than Close said
-  bool is_extra = false;          // it is for a lost host, and comes on top of --restarts
-  HALYARD_FIELDS(world, guests, cause, met, counts, sooner, is_extra)
+  bool counts = false;  // against --restarts
+  LostHosts lost;
+  bool is_extra = false;  // it is for a lost host, and comes on top of --restarts
+  HALYARD_FIELDS(world, guests, cause, met, counts, lost, is_extra)
 };
 
 // Gives hosts to a task that waits, or begins the next of the queue.

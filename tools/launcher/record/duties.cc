@@ -21,6 +21,7 @@ Duties::Order Duties::review(const Record& record, const Facts& facts) {
   report_.keeps_local_file = facts.keeps_local_file;
   report_.standstill = is_running ? facts.standstill : std::nullopt;
   report_.still_groups = is_running ? facts.still_groups : decltype(facts.still_groups)();
+  report_.outwaited = facts.outwaited;
   report_.move = world ? world->move : 0;
   report_.readiness = is_running || report_.works_apart ? facts.readiness : WorldReport::Readiness::kIdle;
   return order;
@@ -33,13 +34,7 @@ Duties::Order Duties::advance(const Record& record, const World* world, const Fa
     state_ = State::kEnding;
     return Order::kEnd;
   }
-  const bool may_outlive_lease = facts.notices_silence &&
-                                 (facts.watched || facts.has_just_finalized || facts.is_hearing_of_cut) &&
-                                 !(record.has_tasks() && facts.is_long_unleased);
-  // Once the job has ended, no incarnation can follow that these processes might disturb.
-  const bool needs_lease = record.outlives_failures() && !record.ending && facts.has_processes &&
-                           (state_ == State::kEnding || (state_ == State::kRunning && !may_outlive_lease));
-  if (needs_lease && !facts.has_lease) {
+  if ((state_ == State::kRunning || state_ == State::kEnding) && facts.has_processes && facts.is_out_of_time) {
     const Member* member = record.member(self_);
     const std::string name = member && member->index != kNoHost ? fmt::format("host {}", member->index) : "a host";
     note_failure({.kind = Cause::Kind::kConsequence, .host = self_, .text = name + " lost touch with the job"});
@@ -66,11 +61,5 @@ void Duties::note_failure(const Cause& cause) {
 }
 
 void Duties::note_overdue() { report_.is_overdue |= report_.incarnation == started_ && state_ == State::kRunning; }
-
-void Duties::note_silent(Token host, Duration verdict_after) {
-  if (report_.incarnation != started_) return;
-  Duration& known = report_.silent.try_emplace(host, verdict_after).first->second;
-  known = std::min(known, verdict_after);
-}
 
 }  // namespace halyard::launcher::record

@@ -23,12 +23,9 @@ class Duties {
   };
   struct Facts {
     bool has_lease = false;
-    bool is_long_unleased = false;    // for kWatchedBeyondLease
-    bool has_processes = false;       // or is about to have, of the incarnation that was last started
-    bool watched = false;             // as in WorldReport
-    bool notices_silence = true;      // their detector does, unless HALYARD_FAILURE_TIMEOUT is off
-    bool has_just_finalized = false;  // they were watched until then, and that is less than a lease ago
-    bool is_hearing_of_cut = false;   // they were until one exited at that news, a moment ago
+    bool is_out_of_time = false;  // by RunTimes::kill_deadline
+    bool has_processes = false;   // or is about to have, of the incarnation that was last started
+    bool watched = false;         // as in WorldReport
     bool congested = false;
     bool waits_in_init = false;
     bool can_start = true;
@@ -38,6 +35,7 @@ class Duties {
     bool keeps_local_file = false;
     std::optional<Standstill> standstill{};
     std::map<uint64_t, StillGroup> still_groups{};
+    std::map<Incarnation, Outwaited> outwaited{};
   };
 
   Duties(Token self, WorldId world) : self_(self), report_{.world = world} {}
@@ -55,11 +53,13 @@ class Duties {
   void note_failure(const Cause& cause);
   void note_overdue();
   void note_lack_of_memory() { report_.lacked_memory |= report_.incarnation == started_; }
-  void note_silent(Token host, Duration verdict_after = 0s);
+  void note_silence() { report_.has_missed_a_host |= report_.incarnation == started_; }
 
   State state() const { return state_; }
-  // Null if the world is not placed here, and has no process here.
-  const WorldReport* report() const { return is_placed_ || state_ != State::kIdle ? &report_ : nullptr; }
+  // Null if the world is not placed here, has no process here, and awaits no host that was lost beside this one.
+  const WorldReport* report() const {
+    return is_placed_ || state_ != State::kIdle || !report_.outwaited.empty() ? &report_ : nullptr;
+  }
 
  private:
   Order advance(const Record& record, const World* world, const Facts& facts);

@@ -44,10 +44,20 @@ struct Share {
 
 // A host that may still have processes of a closed incarnation.
 struct Straggler {
+  // What ends its ranks, if it stays silent. See old_ranks.h.
+  enum class Bound : uint8_t {
+    kLease,          // it knows of the closing, or they were never watched
+    kOwnLease,       // they have no majority of the ranks, and every other host of the incarnation is a straggler
+    kVerdict,        // they will miss a host that knows of the closing
+    kClock,          // no host knows of it, and this one kills them kWatchedBeyondLease after its lease
+    kAnothersClock,  // some host of the incarnation does so, and they will then miss it
+  };
+
   Token host = kNoToken;
-  Duration after_closing{};     // if it stays silent, they have ended this long after the closing, and after its lease
-  bool may_be_watched = false;  // its task was cut off whole, and so goes on for kWatchedBeyondLease
-  HALYARD_FIELDS(host, after_closing, may_be_watched)
+  Incarnation since = 0;        // the first that it has had a part in since the latest release
+  Incarnation incarnation = 0;  // the latest
+  Bound bound = Bound::kLease;  // it is known once the next incarnation is opened
+  HALYARD_FIELDS(host, since, incarnation, bound)
 };
 
 // The restarts since one last went on from a checkpoint, but for those for a move or a lost host.

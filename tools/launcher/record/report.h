@@ -35,17 +35,24 @@ struct StillGroup {
   HALYARD_FIELDS(members, ranks, awaited)
 };
 
-// A launcher has one for each world that is placed on it, or of which it still has a process. Its duties are these.
+// How much of the wait for an incarnation's lost hosts has passed, by the clock of another of its hosts.
+enum class Outwaited : uint8_t {
+  kNothing,
+  kContact,    // no lease that their ranks have had through this host's still holds
+  kDesertion,  // and they have had the time to miss this host's
+};
+
+// A launcher has one for each world that is placed on it, or of which it still has a process or awaits a lost host. Its
+// duties are these.
 //
 // 1. It starts its ranks of an open incarnation once, when its own processes of earlier ones have gone.
 // 2. It lets them through halyard_init only while it has a lease, and the world has no stragglers. If all have asked
 //    for an early set-up, it is their first restore that waits for that.
 // 3. It ends them within kGraceBeforeRestart of seeing that their incarnation is not open.
 // 4. When its lease runs out in a job with restarts, it kills them at once and reports a kConsequence, unless they are
-//    `watched`. Then it does so as soon as they no longer are. It starts none without a lease.
+//    `watched`. Then it does so as soon as they no longer are, or as old_ranks.h says. It starts none without a lease.
 //
-// A task can be cut off whole, and its program need not call halyard_init. So its ranks are not even started while
-// there are stragglers, and watched ones outlive the lease only by kWatchedBeyondLease.
+// A task's program need not call halyard_init, so its ranks are not even started while there are stragglers.
 struct WorldReport {
   // How far its ranks have come. It never goes back, and stays when they have failed.
   enum class Phase : uint8_t {
@@ -77,10 +84,9 @@ struct WorldReport {
   bool is_overdue = false;     // one has given up waiting there for the others
   Version move = 0;            // World::move, as this host has seen it
   Readiness readiness = Readiness::kIdle;
-  std::optional<Cause> failure;  // the best account that this host has
-  // The hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT, with zero. The first verdict ends the incarnation,
-  // so those that were about to get one are here too, with how long after the closing at most it would have come.
-  std::map<Token, Duration> silent;
+  std::optional<Cause> failure;                  // the best account that this host has
+  bool has_missed_a_host = false;                // some rank here has a verdict of HALYARD_CAUSE_SILENT
+  std::map<Incarnation, Outwaited> outwaited{};  // for the earlier ones that have lost hosts among the stragglers
   bool works_apart = false;       // without restarts: a rank lives here whose group could outlive another's failure
   bool computes = false;          // during a move: some rank here neither stands still nor waits in the library
   bool keeps_local_file = false;  // as in Report::Kind
@@ -88,8 +94,8 @@ struct WorldReport {
   std::optional<Standstill> standstill;
   std::map<uint64_t, StillGroup> still_groups{};  // by their digests
   HALYARD_FIELDS(world, incarnation, oldest_process, phase, progress, watched, congested, waits_in_init, is_overdue,
-                 move, readiness, failure, silent, works_apart, computes, keeps_local_file, lacked_memory, standstill,
-                 still_groups)
+                 move, readiness, failure, has_missed_a_host, outwaited, works_apart, computes, keeps_local_file,
+                 lacked_memory, standstill, still_groups)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
   bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }

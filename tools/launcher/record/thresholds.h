@@ -46,15 +46,13 @@ constexpr size_t kLongestReportOrEntry = size_t{12} << 20;
 
 // A host that has just been cut off, or paused, gets this long to answer a roll call or a new leader.
 constexpr Duration kRollCall = 500ms;
-// One that the ranks too have missed for the failure timeout gets less, if a spare is free. The new ranks can then
-// connect while its lease runs out.
+// One that has been silent for the failure timeout gets less once the ranks too have missed a host, if a spare is free.
+// The new ranks can then connect while its lease runs out.
 constexpr Duration kRollCallAfterVerdict = 100ms;
 constexpr Duration kToFindNewLeader = 1s;
 constexpr Duration kForBetterAccount = 500ms;  // when only the consequences of a failure have been reported
-// A rank has its own error within 3 s of a fault, and no verdict on it comes in under 2 s.
-constexpr Duration kEndAfterVerdict = 1s;
-constexpr Duration kClockMargin = 20ms;       // for clocks' rates, and for a launcher to act on the end of its lease
-constexpr Duration kToBatchMoves = 1s;        // spares tend to come together, and each move restarts everyone
+constexpr Duration kClockMargin = 20ms;        // for clocks' rates, and for a launcher to act on the end of its lease
+constexpr Duration kToBatchMoves = 1s;         // spares tend to come together, and each move restarts everyone
 constexpr Duration kLongestStandstill = 10s;  // of some ranks, while others that may be waiting for them have not saved
 constexpr Duration kFirstBackOff = 100ms;     // before the third restart in a row; it then doubles
 constexpr Duration kLongestBackOff = 1s;
@@ -71,9 +69,10 @@ constexpr uint64_t kErrorsOnTrust = 2;
 constexpr uint32_t kMostFalseAlarms = 2;
 constexpr Duration kFalseAlarmsKept = 600s;
 
-// A task that is cut off whole notices nothing, and must stop all the same. So with tasks a full link may starve a
-// lease only for this long, and a task that has lost all its hosts waits as much longer for its restart.
+// Ranks that are cut off all together notice nothing, and must stop all the same. So where the keepers could go on
+// without them, a full link may starve a lease only for this long, and their restart waits as much longer.
 constexpr Duration kWatchedBeyondLease = 7s;
+
 // A task that was lost takes a later one's slots once no task has ended for this long.
 constexpr Duration kBeforeTakingSlots = 10s;
 // The tasks that end within this time share one entry. At 1,000 hosts it idles a slot for 0.1 s at most.
@@ -86,6 +85,7 @@ constexpr uint32_t kRestDoublings = 9;
 struct Timing {
   Duration failure_timeout = 2s;   // HALYARD_FAILURE_TIMEOUT, or HALYARD_REJOIN_TIMEOUT if that is off
   Duration startup_timeout = 60s;  // how long a world waits for room, and a move for its checkpoint
+  bool notices_silence = true;     // HALYARD_FAILURE_TIMEOUT is not off
 };
 
 // The times that depend on the settings and on the size of the job.
@@ -94,19 +94,19 @@ struct Periods {
       : report(std::max(kReportInterval, hosts * kReportIntervalPerHost)),
         held_back(hosts > kMostKeepers ? kCallHeldBack : 0s),
         silence(std::max<Duration>(timing.failure_timeout, 2s) + report - kReportInterval + held_back),
-        startup(timing.startup_timeout) {}
+        startup(timing.startup_timeout),
+        ranks_timeout(timing.notices_silence ? timing.failure_timeout : 0s) {}
 
   Duration report;
   Duration held_back;  // zero if every host calls the leader itself
   Duration silence;    // after this a host may be lost
   Duration startup;
+  Duration ranks_timeout;  // of their own detector, or zero
   // Two reports in a row are missing. Its shards may be rebuilt elsewhere, which fails nobody.
   Duration overdue = silence * 3 / 8 + report - kReportInterval + held_back;
   Duration all_have_called = report * 3 / 2 + 5 * held_back;  // a new leader
   Duration unwatched_silence = silence + 400ms;  // it is lost, and those who wait for it still hear so within 3 s
   Duration lease = silence - held_back + 1s;
-  // Watched ranks have ended so long after others of their world. The second term is the proof of their own lease.
-  Duration desertion = std::max(lease + kRollCall, silence * 155 / 100);
   Duration spare_silence = silence + 3s;
   Duration unproven_start = silence + 8s;  // for ranks that have met to connect, if one of their hosts is new
   Duration long_silence = silence + 18s;   // it is lost though no rank complains, as when only its launcher has stopped

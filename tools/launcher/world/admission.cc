@@ -198,6 +198,7 @@ void Admission::welcome(Welcome::Kind kind) {
     const bool waits = process && is_waiting(*process);
     if (waits && process->application().endpoint.token == table_[rank].token) {
       process->welcome(welcome, table, page_file_);
+      tables_given_ += kind != Welcome::Kind::kAdmission;
       continue;
     }
     if (is_early) continue;

@@ -37,6 +37,7 @@ class Admission {
   bool have_arrived() const { return !own_.empty(); }
   bool has_table() const { return !table_.empty(); }
   bool have_met() const { return have_met_; }  // some have been let through
+  size_t tables_given() const { return tables_given_; }
   uint32_t jobs_begun() const { return jobs_; }
   // Of the latest job, once there is a table.
   JobId job() const;
@@ -98,6 +99,7 @@ class Admission {
   std::vector<Endpoint> table_;
   std::set<Rank> exited_;  // of that table
   uint32_t jobs_ = 0;
+  size_t tables_given_ = 0;
 };
 
 }  // namespace halyard::launcher

@@ -18,8 +18,8 @@ struct Circumstances {
 
   Time lease_end = kLongAgo;
   bool has_lease = false;
-  bool is_long_unleased = false;  // as in Duties::Facts
-  bool has_input = true;          // rank 0 need not wait for a copy of it
+  std::span<const Token> next_keepers{};  // as in Node
+  bool has_input = true;                  // rank 0 need not wait for a copy of it
   std::optional<Stop> stop;
   bool awaits_vote = false;  // of a spare, without which the job could lose no host; or one that is to fill a gap
   Time heard_at = kLongAgo;  // from any other launcher

@@ -121,7 +121,7 @@ void FaultFinder::on_verdict(RankProcess& witness, const Verdict& verdict) {
     host_.output.events().record("verdict {} {} {} {}", rank, start_.world.shown, share.index, describe(verdict.cause));
   write_trace();
   if (verdict.cause == HALYARD_CAUSE_EXITED || verdict.cause == HALYARD_CAUSE_NO_MAJORITY) return;
-  if (verdict.cause == HALYARD_CAUSE_SILENT) duties_.note_silent(share.host);
+  if (verdict.cause == HALYARD_CAUSE_SILENT) duties_.note_silence();
   const Cause cause = blame(Cause::Kind::kVerdict, rank, {std::string(describe(verdict.cause))}, locate(rank));
   RankProcess* culprit = ranks_.find(rank);
   culprit ? put_out(*culprit, cause) : find(cause);

@@ -2,7 +2,7 @@
 
 #include "bootstrap/control.h"
 #include "launcher/process/thresholds.h"
-#include "launcher/record/thresholds.h"
+#include "launcher/record/old_ranks.h"
 
 namespace halyard::launcher {
 
@@ -10,12 +10,17 @@ static_assert(kGuardsHeadStart + kGuardsLook < record::kClockMargin);
 
 bool RunTimes::is_congested(Time now) const { return congested_at_ > now - 2 * kCongestionReportPeriod; }
 
-KillDeadline RunTimes::kill_deadline(const Record& record, Time lease_end, const Ranks& ranks) const {
+// Once the job has ended, no incarnation can follow that these processes might disturb.
+KillDeadline RunTimes::kill_deadline(const Record& record, const record::World& world,
+                                     const Circumstances& circumstances, const Ranks& ranks) const {
+  const Time lease_end = circumstances.lease_end;
   if (!record.outlives_failures() || record.ending || lease_end == kNever) return {};
-  if (!ranks.are_running || failure_timeout_ == 0s) return {lease_end, lease_end};
-  const Time latest = record.has_tasks() ? lease_end + record::kWatchedBeyondLease : kNever;
+  if (!ranks.are_running || !ranks.are_calm || !are_timed_) return {lease_end, lease_end};
+  const Time latest = record::end_of_watched_ranks(record, world, circumstances.next_keepers, lease_end);
   if (ranks.are_watched) return {latest, lease_end};
-  return {std::clamp(watched_at_ + kUnleasedAfterFinalize, lease_end, latest), lease_end};
+  const Duration afterlife = ranks.have_finalized ? kUnleasedAfterFinalize : ranks.hear_of_cut ? kWarningOfCut : 0s;
+  const Time deadline = afterlife == 0s ? lease_end : std::clamp(watched_at_ + afterlife, lease_end, latest);
+  return {deadline, deadline};
 }
 
 // A task notices nothing itself, so it is told as soon as no launcher at all is heard, if it can restart and no full
@@ -24,12 +29,13 @@ bool RunTimes::is_cut_off(const Record& record, const record::World& world, cons
                           const Ranks& ranks, Time now) const {
   const Duration unleased = now - circumstances.lease_end;
   if (!ranks.are_calm) return unleased > -kWarningOfCut;
+  const Time latest = record::end_of_watched_ranks(record, world, circumstances.next_keepers, circumstances.lease_end);
+  if (now + kWarningOfCut > latest) return true;
   if (!record.has_tasks()) return false;
   const record::Periods periods({failure_timeout_}, record.hosts);
   const bool can_restart =
       world.restarts_in_a_row < record.restarts && !record.saves_in_vain(world, {.kind = Cause::Kind::kExit});
-  return unleased > record::kWatchedBeyondLease - kWarningOfCut ||
-         (unleased > 0s && can_restart && circumstances.heard_at < now - periods.silence && !is_congested(now));
+  return unleased > 0s && can_restart && circumstances.heard_at < now - periods.silence && !is_congested(now);
 }
 
 Time RunTimes::end_of_grace(Rank rank, const Record& record, const std::optional<Circumstances::Stop>& stop,

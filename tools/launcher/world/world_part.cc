@@ -80,6 +80,7 @@ WorldPart::WorldPart(const Host& host, record::WorldId id, const record::Redos& 
     : host_(host),
       id_(id),
       duties_(host.token, id),
+      vigil_(host.settings.failure_timeout, host.options.tasks > 0),
       ranks_(host.loop, host.processes, host.settings, *this,
              host.options.tasks > 0 ? std::optional(LocalTask{.number = id, .redone_at = redos.latest_date_of(id)})
                                     : std::nullopt),
@@ -95,7 +96,8 @@ WorldPart::Run::Run(WorldPart& part, Start its_start, Time now)
       rejoining(part.host_.loop),
       time_limit(part.host_.loop),
       start_of_output(part.host_.output.bytes_queued()),
-      times(part.host_.settings.failure_timeout, part.host_.settings.grace, now) {}
+      times(part.host_.settings.failure_timeout, part.host_.settings.grace, now),
+      contacts(now) {}
 
 void WorldPart::update(const Record& record, const Circumstances& circumstances, Time now) {
   const record::World& world = world_in(record, id_);
@@ -117,21 +119,32 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances,
   if (run_) watch_mpi(record);
   if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances, now);
   const KillDeadline kill_deadline =
-      run_ ? run_->times.kill_deadline(record, circumstances.lease_end, state_of_ranks()) : KillDeadline();
+      run_ ? run_->times.kill_deadline(record, world, circumstances, state_of_ranks()) : KillDeadline();
   for (const auto& [rank, process] : ranks_.processes())
     host_.processes.children.set_kill_deadline(process, kill_deadline);
 }
 
 void WorldPart::follow_orders(const Record& record, const Circumstances& circumstances, Time now) {
   const record::World& world = world_in(record, id_);
-  for (Duties::Order order;
-       (order = duties_.review(record, facts(world, circumstances, now))) != Duties::Order::kNone;) {
+  for (;;) {
+    Duties::Facts known = facts(record, circumstances, now);
+    known.outwaited = keep_vigil(world, now);
+    const Duties::Order order = duties_.review(record, known);
+    if (order == Duties::Order::kNone) return;
     if (order == Duties::Order::kStart) start(record, now);
     if (order == Duties::Order::kEnd) close(record.ending.value_or(world.cause), now);
     if (order != Duties::Order::kKill) continue;
     for (auto& [rank, process] : ranks_.processes()) process.kill();
     close({.kind = Cause::Kind::kConsequence, .host = host_.token}, now);
   }
+}
+
+std::map<Incarnation, record::Outwaited> WorldPart::keep_vigil(const record::World& world, Time now) {
+  if (run_ && !has_processes() && !vigil_.knows_end_of(run_->start.world.incarnation))
+    vigil_.note_end(run_->start.world, run_->contacts.read(run_->admission.tables_given()), now);
+  std::map<Incarnation, record::Outwaited> outwaited = vigil_.review(world, now);
+  if (vigil_.due() != kNever) vigil_check_.set(vigil_.due() - now, [] {});
+  return outwaited;
 }
 
 void WorldPart::tell_of_cut(const Record& record, const Circumstances& circumstances, Time now) {
@@ -148,7 +161,20 @@ bool WorldPart::is_watched() const {
   }) == run_->start.ranks.size();
 }
 
-RunTimes::Ranks WorldPart::state_of_ranks() const { return {is_running(), run_->fault_finder.is_calm(), is_watched()}; }
+// One that waits to rejoin belongs to no incarnation.
+bool WorldPart::has_processes() const {
+  return ranks_.is_starting() ||
+         ranks_.count([](const RankProcess& each) { return each.rejoin() != Rejoin::kBetween; }) > 0;
+}
+
+RunTimes::Ranks WorldPart::state_of_ranks() const {
+  const bool are_whole = ranks_.processes().size() + run_->ended_well == run_->start.ranks.size();
+  return {.are_running = is_running(),
+          .are_calm = run_->fault_finder.is_calm(),
+          .are_watched = is_watched(),
+          .have_finalized = run_->has_finalized && are_whole,
+          .hear_of_cut = host_.options.tasks > 0 && run_->admission.page().cut_off != 0};
+}
 
 // A rank that has finalized is about to finish, and one that has been signalled may be saving in its own way.
 WorldReport::Readiness WorldPart::readiness(record::Version move, Time now) const {
@@ -168,8 +194,8 @@ WorldReport::Readiness WorldPart::readiness(record::Version move, Time now) cons
   return has_worked ? WorldReport::Readiness::kUnsaved : WorldReport::Readiness::kIdle;
 }
 
-Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& circumstances, Time now) const {
-  const size_t between = ranks_.count([](const RankProcess& each) { return each.rejoin() == Rejoin::kBetween; });
+Duties::Facts WorldPart::facts(const Record& record, const Circumstances& circumstances, Time now) const {
+  const record::World& world = world_in(record, id_);
   const size_t ready = ranks_.count(
       [&](const RankProcess& each) { return each.rejoin() == Rejoin::kBetween && may_rejoin(each, world); });
   const size_t all = ranks_.processes().size();
@@ -180,14 +206,10 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
            run_->apart.contains(each.rank());
   };
   return {.has_lease = circumstances.has_lease,
-          .is_long_unleased = circumstances.is_long_unleased,
-          .has_processes = ranks_.is_starting() || between < all,
+          .is_out_of_time =
+              run_ && now >= run_->times.kill_deadline(record, world, circumstances, state_of_ranks()).watched,
+          .has_processes = has_processes(),
           .watched = is_watched(),
-          .notices_silence = host_.settings.failure_timeout != 0s,
-          .has_just_finalized = is_running() && run_->times.was_watched_within(kUnleasedAfterFinalize, now) &&
-                                all + run_->ended_well == run_->start.ranks.size() && run_->fault_finder.is_calm(),
-          .is_hearing_of_cut = is_running() && host_.options.tasks > 0 && run_->admission.page().cut_off != 0 &&
-                               run_->fault_finder.is_calm() && run_->times.was_watched_within(kWarningOfCut, now),
           .congested = is_running() && run_->times.is_congested(now),
           .waits_in_init = ranks_.count(is_in_init) > 0,
           .can_start = ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
@@ -353,6 +375,7 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       if (!set_up_) set_up_ = now - run_->times.started_at();
       [[fallthrough]];
     case Report::Kind::kFinalized:
+      run_->has_finalized |= report.kind == Report::Kind::kFinalized;
       // Without MPI, one that has finalized holds up only the job's end.
       process.excuse_stops_after_finalize(ranks_.use_mpi() ? 0s : host_.settings.startup_timeout);
       if (run_->start.can_restart)
@@ -360,6 +383,7 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       return;
     case Report::Kind::kEndpoint:
       run_->output_rounds.on_joining(process);
+      run_->times.note_failure_timeout(report.failure_timeout_ms * 1ms);
       return on_endpoint(process, attachment);
     case Report::Kind::kOverdue:
       duties_.note_overdue();
@@ -375,11 +399,8 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
     case Report::Kind::kGoingOn:
       run_->times.note_going_on(rank, now);
       return;
-    case Report::Kind::kMissedHost:
-      if (run_->start.is_rank(report.rank))
-        duties_.note_silent(run_->start.world.share_of(report.rank).host,
-                            Duration(report.step) + (now - std::min(now, run_->times.closed_at())));
-      return;
+    case Report::Kind::kContactLog:
+      return run_->contacts.add(rank, attachment, now);
     case Report::Kind::kCongested:
       run_->times.note_congested(now);
       return;

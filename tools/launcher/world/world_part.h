@@ -6,6 +6,7 @@
 #include "launcher/watch/mpi_watch.h"
 #include "launcher/watch/step_watch.h"
 #include "launcher/watch/work_watch.h"
+#include "launcher/world/contact_logs.h"
 #include "launcher/world/fault_finder.h"
 #include "launcher/world/output_rounds.h"
 #include "launcher/world/run_times.h"
@@ -64,6 +65,8 @@ class WorldPart final : LocalRanks::Listener {
     std::set<Rank> aborting;  // and waiting for an answer
     std::set<Rank> apart;     // these have made groups that are not the whole job
     RunTimes times;
+    ContactLogs contacts;
+    bool has_finalized = false;  // some rank has
     bool has_timed_out = false;
     bool has_mtu_mismatch = false;
     Cause cause;  // of the closing, as far as it was known then
@@ -78,7 +81,9 @@ class WorldPart final : LocalRanks::Listener {
   bool is_watched() const;
   RunTimes::Ranks state_of_ranks() const;
   record::WorldReport::Readiness readiness(record::Version move, Time now) const;
-  record::Duties::Facts facts(const record::World& world, const Circumstances& circumstances, Time now) const;
+  record::Duties::Facts facts(const Record& record, const Circumstances& circumstances, Time now) const;
+  bool has_processes() const;
+  std::map<Incarnation, record::Outwaited> keep_vigil(const record::World& world, Time now);
   void follow_orders(const Record& record, const Circumstances& circumstances, Time now);
   void tell_of_cut(const Record& record, const Circumstances& circumstances, Time now);
   void start(const Record& record, Time now);
@@ -109,6 +114,7 @@ class WorldPart final : LocalRanks::Listener {
   const Host& host_;
   const record::WorldId id_;
   record::Duties duties_;
+  record::Vigil vigil_;
   LocalRanks ranks_;
   Time began_;
   mesh::SharedBaseline baseline_;   // on its way from one run to the next
@@ -122,6 +128,7 @@ class WorldPart final : LocalRanks::Listener {
   bool is_reshaped_ = false;  // since the latest start here, so that no process can serve again
   bool keeps_local_file_ = false;
   Timer output_check_{host_.loop};
+  Timer vigil_check_{host_.loop};
   Timer cut_check_{host_.loop};
 };
 
