@@ -38,7 +38,17 @@ void MembershipView::check(FunctionRef<bool(Rank)> chosen) const {
   const std::lock_guard guard(lock_);
   if (stopped_ && !(first_cause_stands_ && chosen(verdicts_.front().process.rank))) throw Error(*stopped_);
   for (const Verdict& verdict : verdicts_)
-    if (chosen(verdict.process.rank)) throw error_for(verdict);
+    if (chosen(verdict.process.rank)) throw error_with_cause(verdict);
+}
+
+Error MembershipView::error_with_cause(const Verdict& verdict) const {
+  const Verdict& first = verdicts_.front();
+  const bool may_follow_from_it = verdict.cause == HALYARD_CAUSE_EXITED && first.process != verdict.process &&
+                                  first.cause != HALYARD_CAUSE_LEFT && first.cause != HALYARD_CAUSE_UNCONFIRMED;
+  if (!may_follow_from_it) return error_for(verdict);
+  if (restarts_) return error_for(first);
+  return {verdict, fmt::format("{}; before that, rank {} {}", error_for(verdict).what(), first.process.rank,
+                               describe(first.cause))};
 }
 
 Error MembershipView::error_for(const Verdict& verdict) const {

@@ -22,5 +22,3 @@ endif()
 set(open_bug $<TARGET_FILE:agent_test> --gtest_also_run_disabled_tests)
 halyard_known_bug(starved_library SHOWS "the answer is late" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=*OpenBug.AStarvedPeer* CONTROL --gtest_filter=Stall.OfAPeerThatStaysStarved*)
-halyard_known_bug(transfer_names_a_survivor SHOWS "the cause is not named: peer failed: rank 1 " COMMAND ${open_bug}
-                  TRIGGER --gtest_filter=*OpenBug.AnAtomicOnASurvivor* CONTROL --gtest_filter=FailedPeer.IsNamedByAnAtomicOnIt)

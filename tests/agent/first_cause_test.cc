@@ -34,9 +34,7 @@ void expect_the_kill_to_be_named_by_an_atomic_on(int target) {
 
 TEST(FailedPeer, IsNamedByAnAtomicOnIt) { expect_the_kill_to_be_named_by_an_atomic_on(kKilled); }
 
-TEST(DISABLED_OpenBug, AnAtomicOnASurvivorThatHasExitedNamesTheCause) {
-  expect_the_kill_to_be_named_by_an_atomic_on(kFollower);
-}
+TEST(FailedPeer, IsNamedByAnAtomicOnASurvivorThatHasExited) { expect_the_kill_to_be_named_by_an_atomic_on(kFollower); }
 
 }  // namespace
 }  // namespace halyard::test
