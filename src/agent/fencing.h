@@ -39,6 +39,7 @@ class Fencing final : public FailureDetector::Listener {
   void on_verdict(const Verdict& verdict) override;
   void after_verdicts() override;
   LockHold lock_hold() override { return progress_.lock_hold(); }
+  uint64_t loop_turns() override { return progress_.loop_turns(); }
   void on_excluded(const Verdict& reason) override;
   void on_epoch_broadcast(const EpochBroadcast& broadcast) override;
   void on_eviction(const Eviction& eviction) override { core_.bootstrap->report_eviction(eviction); }

@@ -78,6 +78,7 @@ void Loop::run_in_background() {
   Time awake_until{};
   bool standing_in = false;
   for (Poller::Events storage;;) {
+    background_turns_.fetch_add(1, std::memory_order_relaxed);  // it guards no data
     const auto pause = standing_in ? thresholds::kStandInPeriod : thresholds::kLeaderWatchPeriod;
     const int count = epoll_wait(background_epoll_.get(), storage.data(), 2, now() < awake_until ? 0 : pause.count());
     if (count == 0 && now() >= awake_until) standing_in = stand_in_for_leader(storage);

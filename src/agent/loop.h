@@ -61,6 +61,8 @@ class Loop final : private Poller::Handler {
 
   // Guards everything that Work::poll touches.
   FairLock& lock() { return lock_; }
+  // Rises at least every kLeaderWatchPeriod, while its threads get to run. Any thread may ask.
+  uint64_t turns() const { return leader_turns_.load() + background_turns_.load(); }
   Poller& poller() { return poller_; }
   const Doorbell& doorbell() const { return doorbell_; }
 
@@ -102,6 +104,7 @@ class Loop final : private Poller::Handler {
   std::atomic<Time> due_{kNever};
   std::atomic<Time> alarm_at_{kNever};
   std::atomic<uint64_t> leader_turns_{0};  // only the leader writes it
+  std::atomic<uint64_t> background_turns_{0};
   uint64_t turns_seen_ = 0;                // by the background thread
   Thread background_;
 };

@@ -92,6 +92,7 @@ class Progress final : private Loop::Work {
   // For a call that shows that the program is polling its own memory: lets this thread apply what has arrived.
   [[gnu::noinline]] void assist();
   LockHold lock_hold() { return loop_.lock().hold(); }
+  uint64_t loop_turns() const { return loop_.turns(); }
   Waiter& waiter() { return *waiter_; }
   const Doorbell& doorbell() const { return loop_.doorbell(); }
   // A sequence lock: it is odd while the kernel is reading a payload from a socket straight into a region.

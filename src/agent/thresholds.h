@@ -3,6 +3,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "detector/thresholds.h"
 
 namespace halyard::thresholds {
 
@@ -54,7 +55,7 @@ constexpr Duration kLongHandoff = 8ms;
 // The short delay covers the moments between a program's calls, and bounds the delay of a get or a quiet from a peer.
 constexpr Duration kShortHandoff = 1ms;
 // The background thread looks this often whether the leader is stuck. Two looks take less than the failure timeout.
-constexpr std::chrono::milliseconds kLeaderWatchPeriod = 500ms;
+constexpr std::chrono::milliseconds kLeaderWatchPeriod = kLongestLoopSleep;
 // While it is, the background thread polls in its place this often.
 constexpr std::chrono::milliseconds kStandInPeriod = 1ms;
 // A link whose probe timeout is below this needs the short delay. The long one at most triples any other timeout.

@@ -17,6 +17,7 @@
 #include "detector/detours.h"
 #include "detector/local_monitor.h"
 #include "detector/lock_monitor.h"
+#include "detector/loop_monitor.h"
 #include "detector/stall_monitor.h"
 #include "membership/membership.h"
 
@@ -184,7 +185,8 @@ class FailureDetector::Running {
     stop_ = read_inbox(membership);
     const Time time = turned_at_ = now();
     counters_.clock_ns.set(time.time_since_epoch().count());
-    membership.blocked_since(lock_.blocked_since());
+    loop_.look(listener_.loop_turns(), listener_.lock_hold(), time);
+    membership.blocked_since(std::min(lock_.blocked_since(), loop_.still_since()));
     membership.advance(time);
     owner_.may_act_until_ = membership.may_act_until();  // before a leave message says that this process has stopped
     owner_.calendar_lead_ = lead;
@@ -303,6 +305,7 @@ class FailureDetector::Running {
   StallMonitor stalls_;
   Fd wake_;
   LockMonitor lock_;
+  LoopMonitor loop_;
   Protocol* protocol_ = nullptr;  // on the thread's stack
   Time turned_at_;
   Time next_congestion_report_ = kLongAgo;

@@ -46,6 +46,8 @@ class FailureDetector {
     virtual void on_out_of_memory() = 0;
     // Who has the lock that the calls above need. While that thread is blocked, they are put off.
     virtual LockHold lock_hold() { return {}; }
+    // Of the loop that answers the peers. Once that has begun, it rises at least every thresholds::kLongestLoopSleep.
+    virtual uint64_t loop_turns() { return 0; }
 
    protected:
     ~Listener() = default;

@@ -16,6 +16,8 @@ constexpr Duration kEventDeliverySlice = 20ms;
 constexpr Duration kBlockedLockRetry = 2ms;
 // A thread that has run for this long in one hold of that lock counts as blocked. Long work is done in slices of less.
 constexpr Duration kLongestWorkUnderLock = 200ms;
+// The agent's background thread wakes at least so often, so its absence counts as a pause only from then on.
+constexpr std::chrono::milliseconds kLongestLoopSleep = 500ms;
 // How often a thread looks whether a lease that ran out has been renewed. The detector's next turn decides that.
 constexpr Duration kLeasePollPeriod = 1ms;
 // A thread that has found this much of the lease left does not read the clocks again for this many of the processor's

@@ -86,7 +86,7 @@ class Membership {
   void remind(Identity process, Time now) {
     if (is_member() && !vector_.congested(now)) send_probe(process, Datagram::kOverdue, now);
   }
-  // This process's library has been blocked since then, or kNever.
+  // This process's library has been blocked since then, or has not run. It may lie ahead.
   void blocked_since(Time since) { blocked_since_ = since; }
   void lost_data_witnesses(size_t lost, size_t pinged, Time now);
   void broadcast_epoch(const EpochBroadcast& broadcast) { view_.add(broadcast); }

@@ -18,7 +18,3 @@ endif()
 if(HALYARD_SANITIZE MATCHES undefined) # it needs a pipe to check an object's type, and without one calls the object bad
   set_tests_properties(agent.descriptors PROPERTIES LABELS unsanitized)
 endif()
-
-set(open_bug $<TARGET_FILE:agent_test> --gtest_also_run_disabled_tests)
-halyard_known_bug(starved_library SHOWS "the answer is late" COMMAND ${open_bug}
-                  TRIGGER --gtest_filter=*OpenBug.AStarvedPeer* CONTROL --gtest_filter=Stall.OfAPeerThatStaysStarved*)
