@@ -105,7 +105,7 @@ class Loop final : private Poller::Handler {
   std::atomic<Time> alarm_at_{kNever};
   std::atomic<uint64_t> leader_turns_{0};  // only the leader writes it
   std::atomic<uint64_t> background_turns_{0};
-  uint64_t turns_seen_ = 0;                // by the background thread
+  uint64_t turns_seen_ = 0;  // by the background thread
   Thread background_;
 };
 

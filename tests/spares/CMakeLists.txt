@@ -12,7 +12,7 @@ set_tests_properties(spares.Seismic spares.LostTogether PROPERTIES LABELS unsani
 namespace_tests(spares lasting_cuts_test.py RejectingCut CutWithNoFailureTimeout ReturningSpare ReturnAtTheEnd)
 namespace_tests(spares waves_test.py Waves GoingBack)
 set_tests_properties(spares.Waves PROPERTIES LABELS unsanitized)
-namespace_tests(spares second_job_test.py Notes NotesOfKeepers NotesOfCrashedHosts Healing Rejoining TwinInADirectory)
+namespace_tests(spares second_job_test.py Notes Beacon NotesOfKeepers NotesOfCrashedHosts Healing Rejoining TwinInADirectory)
 halyard_known_bug(spares.EmptyDisksBehindACut SHOWS "a second job began" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/second_job_test.py
                   TRIGGER EmptyDisksBehindACut CONTROL EmptyDisksBehindACut.control)
 set(ending SHOWS "the ending was not shared" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/cut_endings_test.py)

@@ -1,4 +1,5 @@
 """A job has moved to spares, and its first hosts are started again, perhaps behind a cut from those."""
+import contextlib
 import os
 import re
 import signal
@@ -14,6 +15,7 @@ from harness import Network, enter_private_namespaces, test_program, until
 network = None
 NOTES = Path(f"/var/tmp/halyard-{os.geteuid()}")
 HOLDS_BACK = "may still run there"
+SEES_BEACON = "still runs in this directory"
 
 
 class MovedJob(unittest.TestCase):
@@ -21,6 +23,7 @@ class MovedJob(unittest.TestCase):
         NOTES.mkdir(mode=0o700, exist_ok=True)
         subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", NOTES], check=True)
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.enterContext(contextlib.chdir(folder))
         job = self.job = self.enterContext(Cluster(network, folder, hosts=3, ranks=3, GRACE="0"))
         job.program = self.program()
         job.start_all(spares=[3, 4, 5])
@@ -50,8 +53,10 @@ class MovedJob(unittest.TestCase):
               lambda: f"a start: {self.job}")
 
     def start_with_empty_disks_behind_a_cut(self):
+        """They do not share the job's working directory either."""
         for note in NOTES.iterdir():
             note.unlink()
+        os.chdir(tempfile.mkdtemp(dir=self.job.folder))
         self.cut()
         self.start_again("is stepping")
 
@@ -75,6 +80,7 @@ class MovedJob(unittest.TestCase):
         names = [note.name for note in NOTES.iterdir()]
         self.assertEqual([name for name in names if not re.fullmatch("[0-9a-f]+-[0-9a-f]{16}", name)], [])
         self.assertLessEqual(len(names), len(self.spares + self.returned))
+        self.assertEqual(list(self.job.folder.glob(".halyard-*")), [])
         self.job.stop_file.unlink()
         self.start_again(HOLDS_BACK)
         for launcher in self.returned:
@@ -112,6 +118,20 @@ class Notes(MovedJob):
         self.start_again("is stepping", REJOIN_TIMEOUT="3s")
         self.assertGreaterEqual(time.monotonic() - began, 3)
         self.finishes(self.returned)
+
+
+class Beacon(MovedJob):
+    def test_keeps_hosts_with_empty_disks_from_starting_a_second_job_in_the_same_directory(self) -> None:
+        for note in NOTES.iterdir():
+            note.unlink()
+        self.cut()
+        self.start_again(SEES_BEACON)
+        self.stand_by_once_the_cut_heals()
+
+    def test_and_those_whose_cut_outlasts_the_rejoin_timeout(self) -> None:
+        self.cut()
+        self.start_again(SEES_BEACON, REJOIN_TIMEOUT="3s")
+        self.stand_by_once_the_cut_heals()
 
 
 class NotesOfKeepers(MovedJob):

@@ -6,6 +6,7 @@
 
 #include "base/digest.h"
 #include "launcher/core/wording.h"
+#include "launcher/mesh/beacon.h"
 #include "launcher/mesh/earlier_job.h"
 #include "launcher/mesh/hub_client.h"
 #include "launcher/mesh/job_note.h"
@@ -60,8 +61,9 @@ class Rendezvous::State final : HubClient::Owner {
     for (const HubAddress& address : context_.listed) clients_.emplace_back(context_, address, owner());
     reminder_.set(kQuietWait, [this] { listener_.on_remark("still waiting: " + reason_for_waiting()); });
     limit_wait();
-    keepers_note_.emplace(token(), context_.secret,
-                          fmt::format("{} {} {}\n{}", terms.ranks, terms.hosts, terms.rendezvous, terms.work));
+    const std::string how_started = fmt::format("{} {} {}\n{}", terms.ranks, terms.hosts, terms.rendezvous, terms.work);
+    keepers_note_.emplace(token(), context_.secret, how_started);
+    beacon_.emplace(loop, context_.secret, how_started);
     join_.ended_keepers = keepers_note_->ended_keepers();
     if (self.asked_index == kNoHost || (self.restarts == 0 && !terms.short_start.is_pool))
       return;  // it could never found a job that outlives it
@@ -70,6 +72,7 @@ class Rendezvous::State final : HubClient::Owner {
     const std::optional<Membership>& noted = note_->inherited();
     if (noted) join_.suspected_job = noted->job;
     if (noted && noted->has_moved) hold_back(*noted, note_->path());
+    beacon_->watch([this] { heed_beacon(); });
   }
 
   void follow(std::span<const Applicant> keepers) {
@@ -84,6 +87,7 @@ class Rendezvous::State final : HubClient::Owner {
     if (note_ && !membership.cut_off) note_->follow(membership, has_changed(keepers));
     const bool is_keeper = std::ranges::count(membership.keepers, token(), &Contact::token) > 0;
     if (keepers_note_) is_keeper ? keepers_note_->follow(membership, has_changed(keepers)) : keepers_note_->remove();
+    tend_beacon(membership);
     if (note_ && membership.has_moved && !std::exchange(has_needed_note_, true)) watch_note(*note_);
     call_hubs(membership);
   }
@@ -108,8 +112,10 @@ class Rendezvous::State final : HubClient::Owner {
   }
 
   void set_cut_off(bool cut_off) {
-    if (!is_over_ && join_.membership && std::exchange(join_.membership->cut_off, cut_off) != cut_off)
+    if (!is_over_ && join_.membership && std::exchange(join_.membership->cut_off, cut_off) != cut_off) {
+      tend_beacon(*join_.membership);
       call_hubs(*join_.membership);
+    }
   }
 
   Token member_to_try() {
@@ -126,6 +132,7 @@ class Rendezvous::State final : HubClient::Owner {
   }
 
   void end_job(int exit_status, const std::string& text) {
+    if (beacon_) beacon_->put_out();
     if (note_ && join_.membership) note_->remove();
     if (keepers_note_ && join_.membership && !join_.membership->has_moved) keepers_note_->remove();
     finish(join_.membership ? std::optional(Ended{job_, exit_status, text}) : std::nullopt);
@@ -335,6 +342,7 @@ class Rendezvous::State final : HubClient::Owner {
   void stop_looking() {
     for (Timer* timer : {&deadline_, &impatience_, &reminder_, &explainer_, &meeter_, &doubter_}) timer->cancel();
     earlier_job_.reset();
+    if (beacon_) beacon_->stop_watching();
   }
 
   void finish(const std::optional<Ended>& ended) {
@@ -354,7 +362,7 @@ class Rendezvous::State final : HubClient::Owner {
     earlier_job_.emplace(loop_, context_.secret, noted, settings_.rejoin_timeout, [this] {
       earlier_job_.reset();
       explainer_.cancel();
-      join_.suspects_earlier_job = false;
+      join_.suspects_earlier_job = beacon_->is_seen();
       tell_hubs();
     });
     explainer_.set(kQuietHold, [this, path] {
@@ -364,6 +372,16 @@ class Rendezvous::State final : HubClient::Owner {
           "(HALYARD_REJOIN_TIMEOUT) to hear of it. If it has ended, start again with a new secret, or without {}",
           in_seconds(settings_.rejoin_timeout), path));
     });
+  }
+
+  void tend_beacon(const Membership& membership) {
+    const bool is_keeper = std::ranges::count(membership.keepers, token(), &Contact::token) > 0;
+    if (beacon_) beacon_->set_lit(is_keeper && membership.has_moved && !membership.cut_off);
+  }
+
+  void heed_beacon() {
+    join_.suspects_earlier_job = beacon_->is_seen() || earlier_job_.has_value();
+    tell_hubs();
   }
 
   void limit_wait() {
@@ -376,6 +394,11 @@ class Rendezvous::State final : HubClient::Owner {
   }
 
   std::string reason_for_waiting() const {
+    if (beacon_ && beacon_->is_seen() && !running())
+      return fmt::format(
+          "a job with this command and secret still runs in this directory, on machines that cannot be "
+          "reached; it keeps rewriting {}",
+          beacon_->path().filename().native());
     if (running())
       return "a job is already running there, but its launchers do not answer; a firewall must pass HALYARD_PORTS";
     for (const HubClient& client : clients_) {
@@ -416,6 +439,7 @@ class Rendezvous::State final : HubClient::Owner {
   std::optional<JobNote> note_;
   std::optional<JobNote> keepers_note_;
   std::optional<EarlierJob> earlier_job_;
+  std::optional<Beacon> beacon_;
 
   IpAddress route_;
   JobId job_ = 0;      // the latest that it has met
