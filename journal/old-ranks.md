@@ -23,7 +23,7 @@ drains hosts and adds spares, and takes any failure timeout from 0.5 to 40 s. Pr
 | `flicker`: a host returns for a moment, unheard by one observer | 41 of 400 | 0 |
 | `storm`: up to ten faults at random | 0 of 300 | 0 |
 
-Random storms found none of them, so a weather must aim at each rule. `tests/record/plant_bugs.py` shows which rules the simulators would miss. SEEDS_LINE
+Random storms found none of them, so a weather must aim at each rule. `tests/record/plant_bugs.py` shows which rules the simulators would miss.
 
 ## The options
 

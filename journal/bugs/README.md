@@ -25,6 +25,8 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [One rank cleared the snapshots of the others, and other gaps in the watch on files](snapshots-that-another-clears.md)
 - [Rows that steps add to a database or an archive came twice](rows-that-steps-add.md)
 - [Totals, static children and Fortran's pipes were wrong](totals-and-static-children.md)
+- [A machine that wakes from a pause lets its old ranks write to files](pause-that-stops-the-clock.md)
+- [Notices that end before the parts have been sent lose a checkpoint](fetch-keeps-its-first-source.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
 - [With gfortran 15 and later, an array's allocatable components go unseen](fortran-newer-compilers.md)
@@ -74,7 +76,6 @@ These can hang or end a job, or cost time:
 - [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
 - [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
 - [A first put waited for 60 s if the reply to its call was cut](first-reply-is-cut.md)
-- [A library that gets no processor time is waited for](starved-library.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
 - [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
 - [Behind a full link, pings show a cut late, or show one that is not there](pings-behind-a-full-link.md)
@@ -124,7 +125,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)
 - [A replacement can start after an abort](late-abort.md)
-- [A process whose clock stood still acts after its lease has run out](pause-that-stops-the-clock.md)
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
 
@@ -557,6 +557,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [In a new namespace each rank was a job of one](jobs-of-one-in-a-namespace.md)
 - [Ranks ran beside the next incarnation](ranks-outlive-the-lease.md)
 - [Old and new ranks ran side by side, in three ways](incarnations-overlap.md)
+- [A library that gets no processor time is waited for](starved-library.md)
 - [A transfer's error names a survivor that has just exited](transfer-names-a-survivor.md)
 - [A rank that was stopped after finalize held the job](stopped-after-finalize.md)
 - [Aborts that ran on, ended too much, or were lost](aborts-that-were-misjudged.md)

@@ -12,3 +12,5 @@ Worse, if the first source's disk stalled during a restore, the checkpoint was c
 **Tests.** `Damage.AFetchTurnsToAnotherCopyIfItsSourceFallsSilent` and `Damage.HostsWithNoticeEachHandOverTheirOwnParts`, in the store's simulator.
 
 **What no fix removes.** If more hosts have notice than the checkpoint survives, each must send its own ranks' parts before its notice ends.
+This is K27, and it is **open**. The bytes exist only on machines that are going, so they survive only if they cross those machines' links in time, and each already sends no more than its own part.
+The only other cure is to have sent them earlier, which a shared directory does. Keeping more shards at all times would only raise the number of notices that it takes. `known_bug.notices_that_are_too_short` shows it.

@@ -21,3 +21,10 @@ It acts until it reads any datagram, within 0.2 s, or for 2.5 s if it is cut off
 `known_bug.pause_that_stops_every_clock` shows it.
 
 **Closed** as a [limit](../../docs/semantics.md#conditions), and its expected failure has gone. A lease needs a clock.
+
+## Its files
+
+**Open** (K33). Even with clocks that count the pause, a machine that wakes after the job has gone on lets its old ranks write to files, until their detector or their guard has had its turn. `known_bug.waking_machine` shows it.
+
+No fix on that machine can be whole. A process can be paused inside `write`, after any check that we might make, and only the file's server could then refuse it. We weighed a kernel timer that sends `SIGKILL` at the end of the lease, and did not build it.
+It would end ranks that are merely stopped or frozen before they ran again. But in a virtual machine's pause the kernel stops too, and the other cores run on until the signal reaches them. It would also kill, with no error, every job that a scheduler suspends as a whole.

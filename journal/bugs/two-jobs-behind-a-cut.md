@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open** in part. A machine rejoins with `--spare`, which never founds a job. Machines that are all given `--host-index` still do if they have lost their disks, or the cut outlasts `HALYARD_REJOIN_TIMEOUT`. No design can do more.
+**Open** in part. A machine rejoins with `--spare`, which never founds a job. Machines that are all given `--host-index` still do if they share no writable working directory with the job, and have lost their disks or the cut outlasts `HALYARD_REJOIN_TIMEOUT`.
 
 **How it showed.** It is what was left of [two jobs in place of one](two-jobs-in-place-of-one.md). A job had moved to spares, and a launcher was started for every index, with the same command, secret and rendezvous,
 on machines that could not reach those spares. They began a job of their own.
@@ -22,7 +22,20 @@ It now counts their ranks. A checkpoint directory's lock keeps the two apart unt
 Each keeper of a job that has moved now has a locked note, and its machine's next launcher shows the hub those that are unlocked. Once half of one set of keepers have ended as that set, no majority is left, and the hub
 founds the job. Comparing addresses would not do, since a second spare may run beside a living one. One note for each machine was tried first, and failed where spares share a `/var/tmp`. The test is `spares.NotesOfKeepers`.
 
-**Why no design can do the rest.** In each of these pairs the new launchers have the same arguments and disks, and hear the same. They must start in the first case, so they start in the second.
+**A witness in the working directory** (K34, from a model's reading of 37323776). The argument below left one thing out: two jobs harm each other only through files that they share, and a shared folder can carry word across the cut.
+A checkpoint directory's lock did that, but most jobs have none. So while a job has moved, each keeper rewrites a hidden file in the working directory every second, from a thread. A launcher that could found a job watches that file,
+and holds the rendezvous back until it has not changed for 5 s by its own clock. The file goes at the job's end, or when a later launcher has seen it still.
+
+| Also weighed | Why not |
+|---|---|
+| A lock on the directory itself, which leaves no file | NFS keeps a directory's locks on each machine |
+| The file's date | It compares two machines' clocks |
+| Moving the note there | A note cannot tell a job that runs from one that was killed, and so needs the timeout |
+
+The name does not depend on the secret, and the contents, which do, are closed to others. `spares.Beacon` has both cases, empty disks and a long cut, and fails without it. A killed job leaves the file, which can cost the next start 5 s.
+A file server that stalls for 5 s silences the witness.
+
+**Why no design can do the rest.** With no folder in common, in each of these pairs the new launchers have the same arguments and disks, and hear the same. They must start in the first case, so they start in the second.
 
 | They must start | The job runs on behind a cut |
 |---|---|

@@ -78,6 +78,8 @@ halyard_python_tests(launch address_limit_test.py OwnAddressLimit NoMemoryLeft)
 set_tests_properties(launch.OwnAddressLimit launch.NoMemoryLeft PROPERTIES LABELS unsanitized)
 
 halyard_python_tests(launch open_bugs_test.py Controls)
+halyard_known_bug(waking_machine SHOWS "the old rank has written after the new one"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/overlap_test.py TRIGGER WakingMachine CONTROL WakingMachine.control)
 halyard_known_bug(two_traps SHOWS "the wrapper's trap did not run"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER TwoTraps CONTROL TwoTraps.control)
 if(mpich_VERSION VERSION_LESS 5)

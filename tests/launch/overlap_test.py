@@ -5,6 +5,7 @@ import time
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
+from harness import send_signal
 from launching import MEMBER, PROGRAMS, Started, until
 
 # A killed rank ends the incarnation before anyone has missed the lost host, whose ranks may have a lease of their own
@@ -71,6 +72,30 @@ class Guard(EndingsTest):
         self.expect(launchers[1:], 0)
         time.sleep(0.5)
         self.assertRegex(result.read_text(), r"\A0+1+\Z", "two incarnations have written side by side")
+
+
+class WakingMachine(EndingsTest):
+    """An open bug. A machine's processes wake in any order."""
+
+    def wake_a_machine_that_was_given_up(self, guard_first: bool) -> None:
+        result = self.folder / "result"
+        script = (f"[ $HALYARD_RANK = 0 ] && mkdir {self.stop_file} && while :; do printf 0 >>{result}; sleep 0.01; done; "
+                  f"{MEMBER} && printf 1 >>{result}")
+        launchers = self.hosts(3, 3, "sh", "-c", script, options=RESTARTS)
+        until(result.exists, "rank 0 to write")
+        launchers[0].signal_all(signal.SIGSTOP)
+        self.expect(launchers[1:], 0)
+        size = result.stat().st_size
+        writers = launchers[0].pids_of(0)
+        send_signal([pid for pid in launchers[0].descendants() if (pid not in writers) == guard_first], signal.SIGCONT)
+        until(lambda: result.stat().st_size > size or not launchers[0].pids_of(0), "the old rank to write or to end")
+        self.assertRegex(result.read_text(), r"\A0+1+\Z", "the old rank has written after the new one")
+
+    def test_its_old_rank_writes_nothing(self) -> None:
+        self.wake_a_machine_that_was_given_up(guard_first=False)
+
+    def control(self) -> None:
+        self.wake_a_machine_that_was_given_up(guard_first=True)
 
 
 if __name__ == "__main__":

@@ -12,3 +12,5 @@ halyard_known_bug(host_leaves_beside_full_disks SHOWS "it asks for a machine tha
                   TRIGGER --gtest_filter=OpenBug.DISABLED_NoticeBesideAFullDisk CONTROL --gtest_filter=OpenBug.NoticeBesideADiskWithRoom)
 halyard_known_bug(resumption_beside_many_objects SHOWS "the leader is flooded" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=OpenBug.DISABLED_HundredsOfObjects CONTROL --gtest_filter=OpenBug.FewObjects)
+halyard_known_bug(notices_that_are_too_short SHOWS "the notices have lost the checkpoint" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.DISABLED_NoticesThatAreTooShort CONTROL --gtest_filter=OpenBug.NoticesThatAreLongEnough)

@@ -25,6 +25,25 @@ class OpenBug : public History {
     EXPECT_EQ(group.restore(start(on({1}))).found, StoreAnswer::Found::kPart) << "it asks for a machine that has left";
   }
 
+  // Three of seven hosts have notice, and every shard is lost on its way until then, or for half of that time.
+  static void restore_after_notices(bool is_too_short) {
+    Job seven(1, {7, 7});
+    Group all = Group::of_all(7, kMiB);
+    all.save(seven);
+    for (int spare = 0; spare < 3; ++spare) seven.add_spare();
+    seven.run_for(1s);
+    for (int host = 0; host < 3; ++host) {
+      seven.hosts[host].report.notice.emplace();
+      seven.hosts[host].store_is_deaf = true;
+    }
+    seven.run_for(5s);
+    for (int host = 0; host < 3; ++host) seven.hosts[host].store_is_deaf = is_too_short;
+    seven.run_for(5s);
+    for (int host = 0; host < 3; ++host) seven.hosts[host].crash();
+    seven.run_for(10s);
+    EXPECT_EQ(all.restore(seven).found, StoreAnswer::Found::kPart) << "the notices have lost the checkpoint";
+  }
+
   void resume_beside(record::ObjectId objects) {
     start(six);
     for (record::ObjectId object = 2; object <= objects; ++object) Group::of_all(6, 8, object).save(*job);
@@ -40,6 +59,9 @@ TEST_F(OpenBug, StalledDiskBesideASpare) { save_beside_a_stalled_disk(on({2})); 
 
 TEST_F(OpenBug, DISABLED_NoticeBesideAFullDisk) { resume_after_a_notice(true); }
 TEST_F(OpenBug, NoticeBesideADiskWithRoom) { resume_after_a_notice(false); }
+
+TEST_F(OpenBug, DISABLED_NoticesThatAreTooShort) { restore_after_notices(true); }
+TEST_F(OpenBug, NoticesThatAreLongEnough) { restore_after_notices(false); }
 
 TEST_F(OpenBug, DISABLED_HundredsOfObjects) { resume_beside(200); }
 TEST_F(OpenBug, FewObjects) { resume_beside(2); }
