@@ -27,6 +27,10 @@ class Spellings(unittest.TestCase):
             done = run("halyard", "run", "--restarts", 0, "-np", 2, *separator, "echo", "x", "-np", 5)
             self.assertEqual(done.stdout, "x -np 5\n" * 2, done.stderr)
 
+    def test_a_leading_zero_does_not_make_a_number_octal(self):
+        for options in ["-n", "010"], ["-n", 2, "--tasks", "010", "--ranks-per-task", 1]:
+            self.assertEqual(run("halyard", "run", *options, "echo", "ran").stdout.count("ran"), 10, options)
+
     def test_a_benchmark_takes_np_and_sizes_with_a_b(self):
         self.assertIn('"bytes":2048', run("halyard", "bench", "halo", "-np", 2, "--bytes", "2KB", "--steps", 2, "--json").stdout)
 

@@ -26,6 +26,13 @@ std::string explain(const CLI::App* command, const CLI::Error& error) {
                      halyard::suggestion(words.front(), choices));
 }
 
+// The help shows a number as one letter, as PID, or by its type.
+bool takes_a_number(const CLI::Option& option) {
+  const std::string type = option.get_type_name();
+  const std::string placeholder = type.substr(0, type.find(':'));
+  return placeholder.size() == 1 || placeholder == "PID" || placeholder == "INT" || placeholder == "UINT";
+}
+
 // CLI11 would read a number with a leading zero as octal.
 void read_integers_as_decimal(CLI::App& command) {
   const auto drop_zeros = [](std::string text) {
@@ -33,8 +40,7 @@ void read_integers_as_decimal(CLI::App& command) {
     return text;
   };
   for (CLI::Option* option : command.get_options())
-    if (const std::string type = option->get_type_name(); type.starts_with("INT") || type.starts_with("UINT"))
-      option->transform(drop_zeros);
+    if (takes_a_number(*option)) option->transform(drop_zeros);
   for (CLI::App* each : command.get_subcommands(nullptr)) read_integers_as_decimal(*each);
 }
 
