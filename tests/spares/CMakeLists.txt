@@ -25,4 +25,4 @@ namespace_tests(moves moves_test.py GuestsGoHome SlowGroups Notices NoticesOfThe
                 NoticesOfFinishedGroupsWithASharedDirectory NoticesOfFinishedGroupsWithLocalDisks)
 namespace_tests(moves hand_over_test.py FailuresInMoves LastRanksInMoves WholeGroups RanksInTheirSetUp Pauses MovesWithNoRankLeft)
 namespace_tests(moves resumption_test.py SilentHosts DrainInSetUp DrainOfAnEarlierJobsFiles HostsLostInSetUp MovesAfterACrash
-                DrainsThatAreCutShort DrainsBesideAFullDisk)
+                DrainsThatAreCutShort DrainsAndNotices DrainsBesideAFullDisk)

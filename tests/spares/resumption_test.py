@@ -282,6 +282,20 @@ def await_request(drain):
     until(lambda: drain.exited or has_pipe_open(), "the command to be given")
 
 
+class DrainsAndNotices(MoveTest):
+    def test_a_notice_fails_a_drain_whose_files_the_spare_has_no_room_for(self):
+        job = self.start(3, 6, "ignore_full_disk=1", spares=[5], local_disks=True)
+        spare = job.launchers[5].process.pid
+        subprocess.run(["nsenter", "--mount", "--target", str(spare), "mount", "-o", "remount,size=1m", job.folder / "disk"], check=True)
+        with self.assertRaises(OSError):
+            Path(f"/proc/{spare}/root{job.folder}/disk/filler").write_bytes(bytes(2**21))
+        drain = self.begin_drain(1)
+        job.launchers[5].wait_for(r"2 saved \d+ \d+ \d+ 0")
+        job.launchers[1].process.terminate()
+        self.assertEqual(drain.wait(), 1, f"{drain.out}{job}")
+        self.assertIn("keep the machine", drain.out)
+
+
 class DrainsBesideAFullDisk(MoveTest):
     def test_a_host_keeps_its_files_until_a_write_succeeds(self):
         job = self.start(2, 4, "ignore_full_disk=1", spares=[5], local_disks=True)

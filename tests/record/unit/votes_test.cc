@@ -66,6 +66,15 @@ TEST(Leavers, AJobThatNoticesEndKeepsAllItsHolders) {
   EXPECT_EQ(ring_for(leader.record, before), before);
 }
 
+TEST(Leavers, ADrainedHostThatTheLeaderHasNeverHeardIsLost) {
+  Leader leader(3, 2);
+  leader.record.members.at(5).leaving = Member::Leaving::kDrain;
+  leader.survey.hosts.erase(5);
+  leader.run_for(1min);
+  ASSERT_TRUE(leader.record.departure_of(5));
+  EXPECT_TRUE(leader.record.departure_of(5)->lost);
+}
+
 TEST(Pool, EveryMachineThatJoinsHoldsItsShareOfTheCheckpoints) {
   const Leader leader(3, 5, 3, {.count = 8, .ranks = 1});
   const Ring ring = ring_for(leader.record, {});

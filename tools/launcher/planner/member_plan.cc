@@ -20,6 +20,9 @@ std::vector<DrainRequest> unanswered_drains(const Situation& situation) {
 
 constexpr const char* kNowhereToGo = "no spare is free, and every other host is leaving or has no room for its ranks";
 
+constexpr const char* kCutShortByNotice =
+    "it was ended by a signal before it had handed over all its files; keep the machine, or its --checkpoint-dir";
+
 bool has_room(const Situation& situation) {
   return situation.record.has_tasks() ? fits_a_task(situation.record) : lay_out(situation).has_value();
 }
@@ -60,10 +63,33 @@ bool is_noted_by_a_stayer(const Situation& situation, const TaskSet& tasks) {
   return tasks.empty() || std::ranges::any_of(situation.record.members, has_noted);
 }
 
-bool done_tasks_need(const Situation& situation, Token host) {
+bool has_done_tasks_to_hand_on(const Situation& situation, Token host) {
   const LedgerReport* ledger = ledger_of(situation, host);
-  return ledger && situation.record.member(host)->leaving == Member::Leaving::kDrain &&
-         !(ledger->to_hand_on && is_noted_by_a_stayer(situation, *ledger->to_hand_on));
+  return ledger && !(ledger->to_hand_on && is_noted_by_a_stayer(situation, *ledger->to_hand_on));
+}
+
+bool done_tasks_need(const Situation& situation, Token host) {
+  return situation.record.member(host)->leaving == Member::Leaving::kDrain &&
+         has_done_tasks_to_hand_on(situation, host);
+}
+
+// A drain waits until this is false. A host with notice cannot.
+bool may_have_the_only_files(const Situation& situation, Token host) {
+  const Record& record = situation.record;
+  if (std::ranges::none_of(record.members, [](const auto& each) { return each.second.stays(); })) return true;
+  for (const auto& [world, stored] : record.catalog.worlds)
+    for (const auto& [id, object] : stored.objects)
+      if (object.saved && !object.saved->on_disk && !object.on_disk.empty()) return true;
+  const Observation* seen = situation.survey.of(host);
+  return !seen || seen->report.store.leaves_files || has_done_tasks_to_hand_on(situation, host);
+}
+
+// For a host that is let go.
+void fail_unfinished_drains(const Situation& situation, Token host, Entry& entry) {
+  if (situation.record.member(host)->leaving != Member::Leaving::kNotice) return;
+  for (const DrainRequest& request : unanswered_drains(situation))
+    if (request.host == host && may_have_the_only_files(situation, host))
+      entry.push_back(Refusal{request.id, kCutShortByNotice});
 }
 
 bool checkpoints_need(const Situation& situation, Token host) {
@@ -252,10 +278,13 @@ Entry plan_departures(const Situation& situation) {
   for (const auto& [host, member] : record.members) {
     const bool lost = situation.silence_of(host) > situation.periods.spare_silence;
     if ((member.stays() && !lost) || has_ranks(situation, host)) continue;
-    const bool leaves = !member.stays() && !record.is_keeper(host) && !is_needed(situation, host);
+    // Only a drained host itself can say that it has handed everything over, and a new leader must hear that anew.
+    const bool is_unknown = member.leaving == Member::Leaving::kDrain && !situation.survey.of(host);
+    const bool leaves = !member.stays() && !is_unknown && !record.is_keeper(host) && !is_needed(situation, host);
     // One that has yet to find this leader would not be told, and may know no launcher that stays.
-    if (lost || (leaves && situation.hears(host)))
-      entry.push_back(Departure{host, member.index, !leaves, record.version + 1});
+    if (!lost && !(leaves && situation.hears(host))) continue;
+    if (leaves) fail_unfinished_drains(situation, host, entry);
+    entry.push_back(Departure{host, member.index, !leaves, record.version + 1});
   }
   return entry;
 }

@@ -172,6 +172,7 @@ void Handover::add_to(record::StoreReport& report) const {
   // A drain then fails. A machine with notice goes whatever is done.
   const bool cannot_stay = context_.record->member(context_.config.self)->leaving == record::Member::Leaving::kNotice;
   report.handover = (error.empty() ? queue_.empty() : cannot_stay) ? kDone : kPending;
+  report.leaves_files = cannot_stay && !error.empty();
   if (report.drain_error.empty() && !cannot_stay) report.drain_error = error;
 }
 

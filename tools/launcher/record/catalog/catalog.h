@@ -164,6 +164,7 @@ struct StoreReport {
   // The draining hosts without which its disk has all its receipts. A store that has no disk gives no list.
   std::optional<std::vector<Token>> released;
   std::string drain_error;          // why the latest try at a repair for a drain failed, or did not reach the disks
+  bool leaves_files = false;        // it has notice, and some of its files cannot be handed on
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
@@ -178,7 +179,7 @@ struct StoreReport {
   std::optional<Load> load;
   HALYARD_FIELDS(searching, search_error, has_old_files, least_run, forces_resumption, asked, findings, tenants,
                  open_runs, spread, moving, accepted, given_up, renamed, wishes, same_work, destroyed, losses, handover,
-                 released, drain_error, unresponsive, is_stuck, is_stalled, load)
+                 released, drain_error, leaves_files, unresponsive, is_stuck, is_stalled, load)
 };
 
 struct CatalogChange {
