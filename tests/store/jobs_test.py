@@ -1,4 +1,5 @@
 """The stores of real jobs: how much memory they take, and what they do without it. STATE_MIB sets each rank's state."""
+import contextlib
 import os
 import re
 import resource
@@ -91,6 +92,25 @@ class Restarts(Test):
             self.assertEqual(len(files & before), min(restarts, 1))
             before = files
             job.kill(1)
+
+
+class DyingLauncher(Test):
+    def test_its_rank_reports_no_error_of_its_own(self) -> None:
+        """The launcher shares one core with its rank, and yields it, so the rank sees its sockets close one by one."""
+        core = [min(os.sched_getaffinity(0))]
+        for _ in range(12):
+            with Job(3, 3) as job:
+                job.launch_all("run", "--restarts", 5, program=[test_program("store_large_state"), 24, 10**6])
+                job.await_matches("saved 3 ", 1)
+                launcher = job.launchers[1].process
+                for thread in os.listdir(f"/proc/{job.pid_of(1)}/task"):
+                    with contextlib.suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(thread), core)
+                os.sched_setaffinity(launcher.pid, core)
+                os.sched_setscheduler(launcher.pid, os.SCHED_IDLE, os.sched_param(0))
+                launcher.kill()
+                job.await_matches("restored [1-9]", 1)
+                self.assertNotIn("of its own", "".join(each.out + each.err for each in job.launchers.values()))
 
 
 class WithoutMemory(Test):

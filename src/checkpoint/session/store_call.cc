@@ -7,6 +7,14 @@
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
+namespace {
+
+// Throws the session's failure, if one becomes known in that time.
+void await_failure(const Session& session, Duration patience) {
+  for (const Time end = now() + patience; now() < end; std::this_thread::sleep_for(kPromptCheckPeriod)) session.check();
+}
+
+}  // namespace
 
 Fd socket_with(ByteView packet, const Fd* attachment, Fd& other_end) {
   std::array<int, 2> ends{};
@@ -55,9 +63,12 @@ void StoreCall::check(Time deadline) const {
 StoreAnswer StoreCall::receive(Time deadline) {
   while (!await_socket(socket_.get(), POLLIN, now() + kFailureCheckPeriod)) check(deadline);
   StoreAnswer answer;
-  if (!receive_packet(socket_, writable_bytes_of(answer), part_))
+  if (!receive_packet(socket_, writable_bytes_of(answer), part_)) {
+    // A dying launcher closes this socket before the one that ends the rank. Its death is no error of the rank's own.
+    await_failure(session_, kLauncherDeathTimeout);
     fail(HALYARD_NO_RESOURCES,
          "this host's store of checkpoints gave no answer; its launcher has gone, or has no descriptor free");
+  }
   answer.reason.back() = 0;
   return answer;
 }
@@ -73,8 +84,7 @@ StoreAnswer StoreCall::await(Time deadline) {
   }
   if (answer.status != HALYARD_PEER_FAILED) return answer;
   // The store may know of the closing a moment before the launcher has told this process, and has named the culprit.
-  for (const Time end = now() + kStoreReceiptTimeout; now() < end; std::this_thread::sleep_for(kPromptCheckPeriod))
-    session_.check();
+  await_failure(session_, kStoreReceiptTimeout);
   if (!session_.launch().restarts) return answer;  // this group has lost nobody, and may go on without the store
   throw Error(answer.status, answer.reason.data());
 }

@@ -47,6 +47,8 @@ constexpr Duration kPromptCheckPeriod = 10ms;
 constexpr Duration kStragglersCheckPeriod = 4ms;
 // For a store's answer that is given at once, and that nothing depends on.
 constexpr Duration kStoreReceiptTimeout = 1s;
+// From a killed launcher's first closed socket to its last. Between them the kernel may free large memory files.
+constexpr Duration kLauncherDeathTimeout = 2500ms;
 // After this, a closing is reported though no rank is known to have failed, as none has in an abort.
 constexpr Duration kForVerdictAfterClosing = 300ms;
 // After a failure, a call to the shared directory is waited for only so long.
