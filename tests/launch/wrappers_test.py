@@ -97,6 +97,24 @@ class BeforeInit(EndingsTest):
             self.expect(self.run_job(2, *inside(f"{FINISHER} early {number}; {MEMBER}")), 0)
 
 
+class LastByExec(EndingsTest):
+    def test_a_wrapper_may_become_the_next_program_before_its_launcher_has_seen_the_last_one_end(self) -> None:
+        """The launcher yields its core to the program, so it reads all of that one's requests in one pass."""
+        (gate := self.folder / "gate").touch()
+        job = self.run_job(1, *inside(f"echo wrapper $$; {FINISHER} slow {gate} _exit; exec {MEMBER}"), STARTUP_TIMEOUT="20s")
+        until(lambda: not gate.exists() and "wrapper" in job.out, "the first program to finalize")
+        wrapper = int(re.search(r"wrapper (\d+)", job.out)[1])
+        job.process.send_signal(signal.SIGSTOP)
+        gate.touch()
+        until(lambda: "(launch_member) S " in Path(f"/proc/{wrapper}/stat").read_text(), "the second to wait")
+        for pid in wrapper, job.process.pid:
+            os.sched_setaffinity(pid, [min(os.sched_getaffinity(0))])
+        os.sched_setscheduler(job.process.pid, os.SCHED_IDLE, os.sched_param(0))
+        job.process.send_signal(signal.SIGCONT)
+        self.expect(job, 0)
+        self.assertIn("rank 0 of 1", job.out)
+
+
 class Resigned(EndingsTest):
     def test_ranks_that_never_exit_do_not_hold_the_job(self) -> None:
         self.expect(self.run_job(2, FINISHER, "resign", options=RESTARTS, GRACE="1s"), 0)

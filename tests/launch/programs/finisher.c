@@ -9,8 +9,9 @@
  *   finisher resign        in the first incarnation rank 1 resigns, the others do at the error, and none exits
  *   finisher save          at SIGTERM takes a second to save
  *   finisher count FILE    counts SIGUSR1 and SIGTERM until FILE exists
- *   finisher slow FILE N   after halyard_finalize removes FILE, waits until it is back, and exits with N, or is killed
- * if N is 9 finisher abort FILE    steps until FILE exists, and aborts the job at any error
+ *   finisher slow FILE N   after halyard_finalize removes FILE, waits until it is back, and exits with N;
+ *                          it is killed if N is 9, and skips the exit handlers if N is `_exit`
+ *   finisher abort FILE    steps until FILE exists, and aborts the job at any error
  */
 #include <signal.h>
 #include <stdio.h>
@@ -75,6 +76,7 @@ int main(int argc, char** argv) {
 
   if (strcmp(mode, "slow") == 0) {
     for (unlink(argv[2]); access(argv[2], F_OK) != 0;) usleep(1000);
+    if (strcmp(argument, "_exit") == 0) _exit(0);
     return atoi(argument) == SIGKILL ? raise(SIGKILL) : atoi(argument);
   }
   if (strcmp(mode, "exit") == 0) return atoi(argument);

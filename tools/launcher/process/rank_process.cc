@@ -213,9 +213,10 @@ void RankProcess::member_exited() {
   member_exit_.reset();
   ask_kernel_about_member();
   member_ = {};
+  const pid_t ended = watched_pid_;
   read_reports();
-  // The wrapper may have started another, which says so some time before it can be watched.
-  if (member_ || (member_pid_ != watched_pid_ && !wait_status_)) return;
+  // The wrapper may have started another, which says so some time before it can be watched, or have become one by exec.
+  if (member_ || (member_pid_ != ended && !wait_status_)) return;
   conclude_wrapped_member();
   conclude_overtaken_members(wait_status_.has_value());
   listener_.on_member_exit(*this);
