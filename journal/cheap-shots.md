@@ -45,7 +45,7 @@ The host's shared memory with 163 MiB at each of three ranks fell from 1,985 MiB
 1. **No initial state and no snapshot ahead** for a loop inside another, which [must now declare that](bugs/inner-loop-starts-otherwise.md): the step from the first column to the second. A restart repeats the outer step, which makes that state again.
 2. **A guessed cost in place of the early save,** 2 ms and 10 ms a MiB. It was not timed by itself. A guess that is four times too high only doubles the interval.
 3. **No object at all** in shots that have proved shorter than a second: the first two rows of the last column. An object takes 2.3 ms to make and end on one host, and 10 ms on three that share three busy cores.
-4. **A bare call at most steps:** the last row. `Checkpoint.step` takes 7.5 us, of which the state's checks are 4, and the care for Ctrl-C about 2.5.
+4. **A bare call at most steps:** the last row. It [saved abandoned arrays](bugs/loops-and-sums-of-shots.md), and has gone. `Checkpoint.step` takes 7.5 us, of which the state's checks are 4, and the care for Ctrl-C about 2.5.
 
 ## Options
 

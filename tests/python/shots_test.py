@@ -1,10 +1,12 @@
 """halyard.Shots, loops that are too short to save, and the inversion example."""
 import os
 import re
+import signal
 import subprocess
 import unittest
 from typing import Any
 
+from harness import Job, send_signal
 from programs_test import BUILD, PACKAGE, PYTHON, ROOT, WithFolder, script
 
 HALYARD = BUILD / "bin/halyard"
@@ -98,6 +100,25 @@ class ChangedModel(Running):
             """, "--restarts", 1)
         self.assertEqual(run.stdout, "10.0\n")
 
+    def test_nor_does_a_loop_that_the_program_has_named_or_made_itself(self) -> None:
+        for work in ('for step in shots.steps(5, {"u": u}, interval_steps=1, name="forward"): advance(step)',
+                     'own = halyard.Checkpoint({"u": u}, group=shots.group, interval_steps=1, name="forward"); '
+                     'own.run(lambda first: [(own.step(step), own.wait(), advance(step)) for step in range(first, 5)])'):
+            run = self.job(1, f"""
+                halyard.init(resilient=True)
+                shots = halyard.Shots(1, interval_steps=1000)
+                def shot(number, x):
+                    u = np.zeros(1)
+                    def advance(step):
+                        if (halyard.incarnation(), step) == (0, 4):
+                            os.kill(os.getpid(), 9)
+                        u[0] += x
+                    {work}
+                    return u[0]
+                print(shots.run(lambda: shots.sum(shot, 1 + halyard.incarnation())))
+                """, "--restarts", 1)
+            self.assertEqual(run.stdout, "10.0\n", work)
+
     def test_nor_from_those_of_a_later_loop_when_a_restart_gives_the_earlier_one_an_object(self) -> None:
         run = self.job(1, """
             halyard.init(resilient=True)
@@ -132,6 +153,32 @@ class ChangedModel(Running):
             print(total("coarse", 1), total("fine", 100))
             """, "--restarts", 1)
         self.assertEqual(run.stdout, "5.0 500.0\n")
+
+
+class LostShot(WithFolder):
+    def test_a_shot_whose_own_checkpoint_is_lost_is_repeated(self) -> None:
+        program = script("""
+            halyard.init(resilient=True)
+            shots = halyard.Shots(1, 7, directory="saved")
+            def shot(number):
+                u = np.zeros(1)
+                for step in shots.steps(9, {"u": u}, interval_steps=2):
+                    if (halyard.incarnation(), step) == (0, 5):
+                        shots._loops[0].wait(), shots.checkpoint.wait(), shots.group.sync()
+                        print("held")
+                        time.sleep(1000)
+                    u += 1
+                return u[0]
+            print("sum", shots.run(lambda: shots.sum(shot)))
+            """)
+        with Job(7, 7, environment=PACKAGE | {"HALYARD_STARTUP_TIMEOUT": "15s"}) as job:
+            job.prefix = ["env", "-C", self.folder]
+            job.launch_all("run", "--restarts", 3, program=program).await_matches("held", 7)
+            lost = [pid for host in (2, 3, 4) for pid in (job.launchers[host].process.pid, *job.launchers[host].descendants())]
+            send_signal(lost, signal.SIGSTOP)
+            send_signal(lost, signal.SIGKILL)
+            self.assertEqual(job.launchers[0].wait(), 0, job)
+            self.assertIn("sum 9.0", job.launchers[0].out)
 
 
 class WrappedSteps(Running):
@@ -209,6 +256,63 @@ class RefusedSums(Running):
             shots.run(search)
             """, succeeds=False)
         self.assertIn("catch it inside the shot", run.stderr)
+
+    def test_no_save_follows_a_rebinding_and_the_shot_cannot_hide_it(self) -> None:
+        for caught in "KeyError", "Exception":
+            run = self.job(1, f"""
+                halyard.init(resilient=True)
+                shots = halyard.Shots(1)
+                def shot(number):
+                    state = {{"u": np.zeros(1)}}
+                    try:
+                        for step in shots.steps(300, state, interval_steps=10):
+                            state["u"] += 1
+                            if step == 20:
+                                state["u"] = state["u"] * 1.0
+                    except {caught}:
+                        return np.inf
+                    return state["u"][0]
+                print(shots.run(lambda: shots.sum(shot)))
+                """, "--restarts", 1, succeeds=False)
+            self.assertIn("has been rebound", run.stderr)
+            self.assertEqual(run.stdout, "")
+
+    def test_integers_are_summed_exactly_or_refused(self) -> None:
+        def total(result: str, succeeds: bool) -> subprocess.CompletedProcess[str]:
+            return self.job(1, f"""
+                halyard.init()
+                shots = halyard.Shots(4)
+                print(shots.run(lambda: shots.sum(lambda number: {result})))
+                """, succeeds=succeeds)
+        self.assertEqual(total("np.array([-9, 0, 31], np.int8)", True).stdout.strip("[]\n").split(), ["-36", "0", "124"])
+        for result in "np.array([1, 10**9], np.int32)", "np.array([-33], np.int8)", "np.uint8(64)":
+            self.assertIn("does not fit", total(result, False).stderr)
+        self.assertIn("booleans", total("np.ones(2, bool)", False).stderr)
+
+    def test_a_sum_whose_save_has_failed_may_be_asked_for_again(self) -> None:
+        run = self.job(1, """
+            halyard.init(resilient=True)
+            shots = halyard.Shots(3, interval_steps=1)
+            begin_round, failures = shots._begin_round, {3, 7} if halyard.incarnation() == 0 else set()
+            def begin_on_a_full_disk(step):
+                if step in failures:
+                    failures.remove(step)
+                    raise halyard.NoResources("the disk is full")
+                begin_round(step)
+            shots._begin_round = begin_on_a_full_disk
+            def descend():
+                sums = []
+                while len(sums) < 5:
+                    if (halyard.incarnation(), len(sums)) == (0, 4):
+                        shots.checkpoint.wait(), os.kill(os.getpid(), 9)
+                    try:
+                        sums.append(shots.sum(lambda number, x: number + x, 10 * len(sums)))
+                    except halyard.NoResources:
+                        pass
+                return sums
+            print(shots.run(descend))
+            """, "--restarts", 1)
+        self.assertEqual(run.stdout, "[3, 33, 63, 93, 123]\n")
 
     def test_each_mistake_is_named(self) -> None:
         for work, words in {"shots.sum(lambda number, x: x, halyard.rank())": "the ranks differ in the arguments",

@@ -28,8 +28,6 @@ from ._state import Entries, State
 
 Result = TypeVar("Result")
 
-# A step's checks and its care for Ctrl-C take five times as long as the call, so `_steps` has them twice in so many.
-_CHECKED_STEPS = 256
 _serials = itertools.count()
 _REDUNDANCIES = {"default": lib.HALYARD_REDUNDANCY_DEFAULT, "copies": lib.HALYARD_REDUNDANCY_COPIES,
                  "erasure_code": lib.HALYARD_REDUNDANCY_ERASURE_CODE}
@@ -81,6 +79,8 @@ class Checkpoint:
         # The last two are off by default: halyard/checkpoint.h says why, and when to turn them on.
         if _job.is_between_shots:
             raise ValueError("in the work of a Shots object, only a shot may make a Checkpoint; give this loop to its sum")
+        if _job.sum_of_shot:  # it may be saved though its sum's arguments are not, so its name must tell it from others
+            name = f"{name or 'shot'}-{_job.sum_of_shot}"
         self._serial = next(_serials)
         self._state = State(vars(state) if isinstance(state, SimpleNamespace) else state, group)
         texts = {"directory": directory and os.fspath(directory), "name": name, "description": description,
@@ -287,19 +287,12 @@ class Checkpoint:
         if not self._loop(status, first):
             check(status[0])
         self._state.finish_restore()
-        handle, bare_step, period = self._handle, private.halyard_checkpoint_step, 1 if self._state.has_masks else _CHECKED_STEPS
         try:
-            for start in range(first[0], count, period):
-                steps = range(start, min(start + period, count))
-                for step in steps[:2]:
-                    self.step(step)
-                    yield step
-                for step in steps[2:]:
-                    if failure := bare_step(handle, step):
-                        check(failure)
-                    yield step
+            for step in range(first[0], count):
+                self.step(step)
+                yield step
         finally:
-            lib.halyard_checkpoint_leave_body(handle)
+            lib.halyard_checkpoint_leave_body(self._handle)
         self._end_steps()
 
     def _end_steps(self) -> None:

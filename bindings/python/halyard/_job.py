@@ -22,6 +22,7 @@ open_grids: list[Any] = []  # the library holds pointers to their arrays until t
 foreign_ranks: set[int] = set()  # those in another language
 _keep_alive: list[Any] = []  # what the library may use until it has finalized
 open_checkpoints: set[Any] = set()  # as open_grids
+sum_of_shot = ""  # inside a shot: a digest of its Shots object's identity, and of its sum's arguments
 is_between_shots = False  # in the work of a Shots object, which a restart replays at other steps
 open_contexts: set[Any] = set()  # keeps the arrays of unfinished operations alive if the program drops a context
 _for_rejoining: list[Any] = []  # what the options of init point to

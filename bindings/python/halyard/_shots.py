@@ -19,7 +19,7 @@ from numpy.typing import ArrayLike
 
 from . import _job
 from ._checkpoint import Checkpoint
-from ._errors import Mismatch
+from ._errors import Mismatch, NoResources
 from ._group import Group, world
 from ._library import private
 from ._span import span
@@ -80,6 +80,7 @@ class Shots:
         self._is_overdue = False  # the latest round alone has outlasted that interval
         self._lengths = _Lengths(self._rounds)
         self._left_by: BaseException | None = None  # which a shot has raised
+        self._loop_error: Exception | None = None  # which one of `steps` has raised in the shot under way
         self._number = 0  # of the latest shot
         self._turn = -1  # of its latest loop, among those with no object too, since a restart may give them one
         self._begun_turn = -1  # of the latest that the program has entered
@@ -125,7 +126,11 @@ class Shots:
             return _share(self._records.get(index), keeper)
         self._total = _share(pickle.dumps(self._total), keeper) if steps.start < self._first_step else None
         for step in range(max(steps.start, self._first_step), steps.stop):
-            self._begin_round(step)
+            try:
+                self._begin_round(step)
+            except NoResources:  # the program may ask for this sum again, which then goes on from this round
+                self._sums, self._first_step = index, step
+                raise
             turn = step - steps.start
             began = time.monotonic()
             result = self._do(shot, self.mine[turn], arguments) if turn < len(self.mine) else None
@@ -160,17 +165,23 @@ class Shots:
                 for _, array in named_arrays({name: entries[name] for name in cleared}):
                     array[...] = np.zeros((), array.dtype)
                 return _timed_steps(count)
-            # It may be saved though its sum's arguments are not, so the name must tell it from a loop with others.
-            # It must also tell it from a loop of another `Shots`.
-            digest = hashlib.sha256(self._identity + self._digests[-1]).hexdigest()[:16]
-            options.setdefault("name", f"shot-{self._number}-loop-{turn}-{digest}")
+            options["name"] = f"{options.get('name') or 'shot'}-{self._number}-loop-{turn}"
+            options.setdefault("start_again_if_lost", True)
             loops.append(Checkpoint(state, group=self.group, **options))
             loops[-1].mark_repeatable()
             for name in cleared:
                 loops[-1].mark_empty(name)
-            return loops[-1]._steps(count)
+            return self._noting_errors(loops[-1]._steps(count))
 
         return Steps(begin)
+
+    def _noting_errors(self, steps: Iterator[int]) -> Iterator[int]:
+        """A shot may catch every exception, but one from its loop's own object leaves it with no result."""
+        try:
+            yield from steps
+        except Exception as error:
+            self._loop_error = error
+            raise
 
     def _has_object(self, count: int, has_options: bool, may_skip: bool) -> bool:
         if not self._lengths.needs_object(count, has_options or bool(os.environ.get("HALYARD_REHEARSAL"))):
@@ -210,13 +221,18 @@ class Shots:
 
     def _do(self, shot: Callable[..., Any], number: int, arguments: tuple[ArrayLike, ...]) -> Any:
         earlier, _job.is_between_shots, self._loops = set(_job.open_checkpoints), False, []
-        self._number, self._turn, self._begun_turn = number, -1, -1
+        self._number, self._turn, self._begun_turn, self._loop_error = number, -1, -1, None
+        _job.sum_of_shot = hashlib.sha256(self._identity + self._digests[-1]).hexdigest()[:16]
         try:
             with span(f"shot {number}"):
                 result = shot(number, *arguments)
+            if self._loop_error:
+                raise self._loop_error
         except BaseException as error:
             self._left_by = error
             raise
+        finally:
+            _job.sum_of_shot = ""
         self._end_loop()
         _job.is_between_shots, self._loops = True, None
         for made in sorted(_job.open_checkpoints - earlier, key=operator.attrgetter("_serial")):
@@ -271,6 +287,8 @@ def _checked(result: Any) -> Any:
         return tuple(map(_checked, result))
     if not isinstance(result, (int, float, complex, np.number, np.ndarray)):
         raise TypeError(f"a shot must return a number, an array or a tuple of those, not {type(result).__name__}")
+    if isinstance(result, np.ndarray) and result.dtype == bool:
+        raise TypeError("a shot cannot return an array of booleans, whose sum would be their 'or'; convert it with astype(int)")
     return result
 
 
@@ -281,7 +299,11 @@ def _plus(total: Any, more: Any) -> Any:
         return tuple(map(_plus, total, more))
     if isinstance(total, tuple) or isinstance(more, tuple) or np.shape(total) != np.shape(more):
         raise ValueError("every shot must return results of the same shapes")
-    return total + more
+    result = total + more
+    is_of_fixed_width = isinstance(result, (np.ndarray, np.number)) and result.dtype.kind in "iu"
+    if is_of_fixed_width and np.any((more >= 0) != (result >= total)):
+        raise OverflowError(f"the sum of the shots does not fit in {result.dtype}; return a wider type")
+    return result
 
 
 def _share(pickled: bytes | None, root: int, size: int | None = None) -> Any:
