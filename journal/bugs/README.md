@@ -130,9 +130,14 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A script that ended with `exec` sometimes waited for a minute, and failed](exec-after-a-wrapped-program.md)
 - [Puts over a slow, full or damaging link never ended](puts-over-a-slow-link.md)
 - [A rank that was short of memory corrupted its heap, or aborted](full-memory-on-a-path.md)
 - [A wait saw another thread's plain store only after a second](plain-store-is-seen-late.md)
+- [A drain succeeded though nothing had been handed over](drains-that-only-seemed-done.md)
+- [A shot's loop saved or resumed the wrong state](loops-and-sums-of-shots.md)
+- [A killed launcher ended a job that had restarts left](dying-launcher-looks-like-an-own-error.md)
+- [`--tasks 0100` ran 64 tasks](leading-zeros.md)
 - [A second small rack lost the checkpoint](second-small-rack.md)
 - [A job that had grown died with its first rack](grown-job-and-its-first-rack.md)
 - [A shot's loop took another's checkpoint](loops-of-a-shot.md)
