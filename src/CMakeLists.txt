@@ -86,11 +86,17 @@ if(HALYARD_LTO)
 endif()
 
 # It is loaded into any program that a rank starts, so it has no sanitizer, and needs only the C library.
+# It is linked without that, so that it names no version of it. Before glibc 2.34, dlsym is in libdl.
 add_library(halyard_watch MODULE preload/open_watch.cc)
 target_include_directories(halyard_watch PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_compile_options(halyard_watch PRIVATE -fno-sanitize=all -fno-exceptions)
-target_link_options(halyard_watch PRIVATE -fno-sanitize=all -Wl,--as-needed)
-target_link_libraries(halyard_watch PRIVATE ${CMAKE_DL_LIBS})
+target_compile_options(halyard_watch PRIVATE -fno-sanitize=all -fno-exceptions -fno-stack-protector -U_FORTIFY_SOURCE)
+target_link_options(halyard_watch PRIVATE -fno-sanitize=all -nostdlib -Wl,-z,undefs -Wl,-z,now -Wl,--no-as-needed)
+target_link_libraries(halyard_watch PRIVATE any_libdl gcc)
+add_library(any_libdl SHARED preload/any_libdl.c)
+target_compile_options(any_libdl PRIVATE -fno-sanitize=all)
+target_link_options(any_libdl PRIVATE -fno-sanitize=all -nostdlib -Wl,-soname,libdl.so.2)
+set_target_properties(any_libdl PROPERTIES NO_SONAME ON LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/preload)
+set_target_properties(halyard_watch PROPERTIES SKIP_BUILD_RPATH ON INSTALL_RPATH "")
 set_target_properties(halyard_watch PROPERTIES OUTPUT_NAME halyard-watch)
 add_dependencies(halyard halyard_watch)
 

@@ -207,7 +207,9 @@ void Process::leave() {
       !error)
     error = own;
   try {
-    checkpoints_.moves.while_finalizing(agent_, [&] { finalize_barrier(groups_); });
+    checkpoints_.moves.while_finalizing(agent_, [&] { 
+      finalize_barrier(groups_, [&](Group* world) { checkpoint::OutputFiles::of_process().judge(agent_, world); });
+    });
   } catch (...) {
     checkpoint::OutputFiles::of_process().note_failure();
     // Local peers may still be running, and the shared variables outlive the library, so their direct writes must stop.
@@ -253,6 +255,7 @@ halyard_status halyard_rejoin() {
     const halyard_init_options options = *options_to_rejoin_with;
     while (!completes_without_failure([&] { join(options, true); }))
       if (is_start_up_abandoned()) fail(HALYARD_PEER_FAILED, "this process has resigned from the job");
+    checkpoint::OutputFiles::of_process().begin_watch(process().agent());
   });
 }
 

@@ -195,7 +195,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
   const bool is_new_step = step != present_step_;
   in_session([&] {
     present_step_ = step;
-    files_.on_call(step, is_step, is_due);
+    files_.on_call(step, is_step);
     storage_->odometer().pass(step);
     memory_.end_choices();
     if (is_new_step || calls_ == 0) step_clock_.note_step(session_.agent().recorder(), step, calls_ == 0);
@@ -397,7 +397,7 @@ void Checkpoint::finish() {
     group().agree({CollectiveCall::kCheckpointLoopEnd});
     finish_save();
     stop();
-    files_.finish();
+    files_.finish(options_.place.names == 0);
     if (rehearsal_) rehearsal_->look(), rehearsal_->note(kEnd);
     barrier(group());
     if (rehearsal_) rehearsal_->before(kEnd, false, [] {}), rehearsal_->after(kEnd, [] {});

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "archive/sharing.h"
-#include "checkpoint/files/open_watch.h"
+#include "checkpoint/files/output_files.h"
 #include "checkpoint/session/agreement.h"
 #include "checkpoint/session/own_work.h"
 #include "checkpoint/session/thresholds.h"
@@ -20,12 +20,10 @@ const auto library_loaded_at = std::chrono::system_clock::now();
 // It needs no clock, and shows a folder above the file that has been swapped, but only of what this process has opened.
 std::optional<std::filesystem::path> changed_since_opening(const InputListing& listing) {
   for (const std::filesystem::path& path : listing.files()) {
-    OpeningAndPath<PATH_MAX> present;
-    const Fd file(open(path.c_str(), O_PATH | O_CLOEXEC));
-    if (!present.look_at(file.get(), Opening::How::kRead)) continue;
-    const auto facts = [](const Opening& each) { return std::tuple(each.inode, each.length, each.changed_at); };
-    const std::optional<FirstOpening> first = first_opening_of({present.path, present.opening.path_bytes});
-    if (first && facts(*first) != facts(present.opening)) return path;
+    const std::string name = name_of_file(path);
+    const auto facts = [](const Stamp& each) { return std::tuple(each.inode, each.length, each.changed_at); };
+    const std::optional<Stamp> first = OutputFiles::of_process().first_stamp_of(name);
+    if (first && facts(*first) != facts(Stamp::of(facts_of_file(name)))) return path;
   }
   return std::nullopt;
 }

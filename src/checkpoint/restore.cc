@@ -116,7 +116,7 @@ void Checkpoint::Restore::judge() {
   if (may_be_refused) agreement_.attempt([&] { resumption_.judge(loaded_, saver_); });
   object_.files_.compare(agreement_, loaded_.notes, !loaded_.recut.empty(),
                          loaded_.label && loaded_.label->job == session_.launch().job);
-  if (may_be_refused || has_files) object_.files_.ask_who_cleared(agreement_);
+  if (may_be_refused || has_files) agreement_.maximum_of_each({});
 }
 
 // Collective. The memory and the files go back.

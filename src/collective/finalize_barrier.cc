@@ -12,8 +12,8 @@ namespace {
 
 class FinalizeBarrier {
  public:
-  explicit FinalizeBarrier(const Groups& groups)
-      : agent_(groups.agent()), world_(groups.world()), lists_(groups.member_lists()) {}
+  FinalizeBarrier(const Groups& groups, FunctionRef<void(Group*)> once_all_are_in)
+      : agent_(groups.agent()), world_(groups.world()), lists_(groups.member_lists()), once_all_are_in_(once_all_are_in) {}
 
   void run();
 
@@ -31,6 +31,8 @@ class FinalizeBarrier {
   Agent& agent_;
   Group& world_;
   const std::vector<std::shared_ptr<const Members>> lists_;
+  const FunctionRef<void(Group*)> once_all_are_in_;
+  bool has_called_back_ = false;
 };
 
 void FinalizeBarrier::run() {
@@ -40,6 +42,7 @@ void FinalizeBarrier::run() {
     if (!sync_in_world()) sync_despite_failures();
   } catch (const AllArrived&) {
   }
+  if (!has_called_back_) once_all_are_in_(nullptr);
   agent_.leave();
 }
 
@@ -54,9 +57,15 @@ bool FinalizeBarrier::sync_in_world() {
       });
     });
   };
+  const auto first_rounds = [&] {
+    round();
+    once_all_are_in_(&world_);
+    has_called_back_ = true;
+    round();
+  };
   for (;;) {
     try {
-      if (!completes_without_failure([&] { round(), round(); })) return false;
+      if (!completes_without_failure(first_rounds)) return false;
       completes_without_failure(round);
       return true;
     } catch (const Error& error) {
@@ -128,9 +137,9 @@ void FinalizeBarrier::answer_those_waiting() const { answer_who_finalizes(agent_
 
 }  // namespace
 
-void finalize_barrier(Groups& groups) {
+void finalize_barrier(Groups& groups, FunctionRef<void(Group*)> once_all_are_in) {
   groups.announce_finalize();
-  FinalizeBarrier(groups).run();
+  FinalizeBarrier(groups, once_all_are_in).run();
 }
 
 }  // namespace halyard

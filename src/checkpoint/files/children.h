@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "checkpoint/files/undeclared_files.h"
+#include "checkpoint/files/seen_files.h"
 
 namespace halyard::checkpoint {
 

@@ -9,20 +9,14 @@
 #include "archive/sharing.h"
 #include "base/digest.h"
 #include "base/proc.h"
+#include "bootstrap/launcher_page.h"
 #include "checkpoint/files/declared/notes.h"
 
 namespace halyard::checkpoint {
 namespace {
 
 constexpr archive::Magic kNotesMagic{'H', 'A', 'L', 'Y', 'F', 'I', 'L', '1'};
-
-uint64_t this_machine() {
-  static const uint64_t machine = [] {
-    const std::string name = host_name();
-    return digest(std::as_bytes(std::span(name))) | 1;
-  }();
-  return machine;
-}
+using DatesOfOldNotes = std::array<int64_t, 2>;
 
 std::string_view what_and_cure(FileDoubt doubt) {
   using enum FileDoubt;
@@ -31,10 +25,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "may lack output from before the checkpoint, since no save could flush it; open it with "
              "halyard_file_open, or give its flush to halyard_file_add";
     case kShorter:
-      return "is shorter than at the checkpoint, and so lacks output of the saved steps; open it with "
-             "halyard_file_open, which does not empty it";
+      return "is missing, or shorter than at the checkpoint, and so lacks output of the saved steps; clear old output only at step 0, and open a file that grows with halyard_file_open";
     case kAppended:
-      return "has the output of the repeated steps twice, since it is appended to; open it with halyard_file_open";
+      return "may have the output of the repeated steps or set-up twice, since it is appended to; open it with halyard_file_open";
     case kOverwritten:
       return "has had output of the saved steps overwritten; open it with halyard_file_open";
     case kElsewhere:
@@ -54,8 +47,7 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kAppendedUnnoted:
       return "may have output from before the restart twice, since it is appended to; open it with halyard_file_open";
     case kFilledAnew:
-      return "was written anew at the restart, and so lacks output of the saved steps; create it only at step 0, and "
-             "declare it with halyard_file_add";
+      return "was written anew at the restart, and so lacks output of the saved steps; open it with halyard_file_open, or create it only at step 0 and declare it with halyard_file_add";
     case kReadTooSoon:
       return "was read while it still had an earlier run's bytes, so what came of that may be wrong; have its writer "
              "close it first, and use a plain open for a file that no step writes";
@@ -63,12 +55,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "was written by a saved step, and the restart has emptied or removed it, as it may have others; clear old "
              "output only at step 0";
     case kAddedAgain:
-      return "may have rows or members of the repeated steps twice, since those have added to it again; have each step "
-             "set a row of its own, and declare the file with halyard_file_add";
+      return "is changed in place, and so may have the work of the repeated steps twice; if each step only sets a place of its own, declare it with halyard_file_add, and otherwise keep its data in the checkpoint";
     case kCountedAgain:
-      return "may count the repeated steps twice, since one has read it and written larger numbers back; keep the "
-             "total "
-             "in the checkpoint, and only write it to the file";
+      return "is read back and changed, and so repeated code may have read what later steps wrote; keep what steps read back in the checkpoint, or give each version a name of its own";
     case kOpenedLate:
       return "is opened in the middle of the work that writes it, so a restart cannot tell which of its lines are "
              "there "
@@ -87,6 +76,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
              "that before the loop";
     case kLost:
       return "had bytes at the checkpoint that are no longer there, as may others; clear old output only at step 0";
+    case kUnwatched:
+      return "is a program whose files Halyard cannot watch, since it is static or lacks LD_PRELOAD; link it "
+             "dynamically, or write its output yourself";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }
@@ -95,9 +87,12 @@ std::string_view what_and_cure(FileDoubt doubt) {
 
 }  // namespace
 
-// A host may export its disk to the others.
-bool FileNote::is_elsewhere(const struct stat& found) const {
-  return is_on_another_machine(machine) && found.st_ino != inode;
+uint64_t this_machine() {
+  static const uint64_t machine = [] {
+    const std::string name = host_name();
+    return digest(std::as_bytes(std::span(name))) | 1;
+  }();
+  return machine;
 }
 
 bool is_on_another_machine(uint64_t machine) { return machine != 0 && machine != this_machine(); }
@@ -106,7 +101,23 @@ std::string describe_doubt(const std::string& name, FileDoubt doubt) {
   if (name == kNameOfPipesToChildren)
     return "what has gone through a pipe from popen may be lost, or be there twice; write that file yourself, and open "
            "it with halyard_file_open";
+  if (name == kNameOfUnwatchedFiles)
+    return "Halyard may have missed files that repeated code has changed, since too many were opened between two steps, "
+           "or two other tools watch those calls; open fewer, or leave a tool out";
   return fmt::format("the file '{}' {}", name, what_and_cure(doubt));
+}
+
+std::string describe_risk(const std::string& name, FileDoubt doubt) {
+  const std::string cause = describe_doubt(name, doubt);
+  const std::string harm = name == kNameOfPipesToChildren    ? "spoil what goes through a pipe from popen"
+                           : name == kNameOfUnwatchedFiles   ? "spoil files that Halyard has missed"
+                           : doubt == FileDoubt::kUnwatched  ? "spoil the files of '" + name + "', which Halyard cannot watch"
+                           : doubt == FileDoubt::kUnflushed  ? "lose output of the file '" + name + '\''
+                           : doubt == FileDoubt::kAppended   ? "repeat output of the file '" + name + '\''
+                           : doubt == FileDoubt::kAddedAgain ? "repeat the changes in the file '" + name + '\''
+                                                             : "have steps read later steps' data in the file '" + name + '\'';
+  return fmt::format("a restart could {}, and the job would then end with status {}; {}, or set HALYARD_IGNORE_FILES={}",
+                     harm, kFileInDoubtStatus, cause.substr(cause.rfind("; ") + 2), name);
 }
 
 Bytes FileNotes::encode() const {
@@ -116,7 +127,10 @@ Bytes FileNotes::encode() const {
     writer.put(uint64_t{by_name.size()});
     for (const auto& [name, value] : by_name) writer.put_text(name), writer.put(value);
   };
-  put_all(files), put_all(doubts), writer.put(saved_at), writer.put(saved_before);
+  put_all(files);
+  put_all(doubts);
+  writer.put(DatesOfOldNotes{});
+  if (history) writer.put_text(*history);
   return std::move(writer).seal(kNotesMagic, 1);
 }
 
@@ -133,8 +147,8 @@ std::optional<FileNotes> FileNotes::decode(ByteView bytes) {
   get_all(notes.files), get_all(notes.doubts);
   if (reader->has_overrun()) return std::nullopt;
   std::erase_if(notes.files, [](const auto& each) { return each.second.has_digest(); });
-  notes.saved_at = reader->get<int64_t>();  // early notes have none
-  notes.saved_before = reader->get<int64_t>();
+  reader->get<DatesOfOldNotes>();
+  if (std::string history = reader->get_text(); !reader->has_overrun()) notes.history = std::move(history);
   return notes;
 }
 
@@ -150,21 +164,6 @@ struct stat facts_of_file(const std::string& name) {
   facts.st_mtim = {fresh.stx_mtime.tv_sec, fresh.stx_mtime.tv_nsec};
   facts.st_size = static_cast<off_t>(fresh.stx_size);
   return facts;
-}
-
-int64_t time_of_making(const std::string& name) {
-  struct statx facts {};
-  if (statx(AT_FDCWD, path_of_file(name).c_str(), 0, STATX_BTIME, &facts) != 0 || (facts.stx_mask & STATX_BTIME) == 0)
-    return 0;
-  return facts.stx_btime.tv_sec * 1'000'000'000 + facts.stx_btime.tv_nsec;
-}
-
-Folder youngest_folder_of(const std::string& name) {
-  Folder youngest;
-  for (size_t end = name.find('/', 1); end != name.npos; end = name.find('/', end + 1))
-    if (const int64_t made_at = time_of_making(name.substr(0, end)); made_at > youngest.made_at)
-      youngest = {name.substr(0, end), made_at};
-  return youngest;
 }
 
 uint64_t local_machine_of(const std::string& name) {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "checkpoint/files/declared/declared_save.h"
-#include "checkpoint/files/undeclared_files.h"
+#include "checkpoint/files/seen_files.h"
 
 namespace halyard::checkpoint {
 

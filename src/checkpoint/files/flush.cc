@@ -276,12 +276,9 @@ std::vector<Output> flush_output() {
   return outputs;
 }
 
-int descriptor_for_reading(const struct stat& facts) {
-  for (const int descriptor : open_descriptors())
-    if (file_behind(descriptor) == std::pair(facts.st_dev, facts.st_ino))
-      if (const int flags = fcntl(descriptor, F_GETFL); (flags & O_ACCMODE) != O_WRONLY && (flags & O_PATH) == 0)
-        return descriptor;
-  return -1;
+bool is_open_here(const struct stat& facts) {
+  const auto leads_there = [&](int descriptor) { return file_behind(descriptor) == std::pair(facts.st_dev, facts.st_ino); };
+  return std::ranges::any_of(open_descriptors(), leads_there);
 }
 
 bool has_open_output_file() {

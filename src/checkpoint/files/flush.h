@@ -42,8 +42,8 @@ void flush_c_streams();
 // The C streams, C++'s standard ones, Fortran's units and the flushers' files.
 std::vector<Output> flush_output();
 
-// One of the program's that can read this file, or -1.
-int descriptor_for_reading(const struct stat& facts);
+// In any way. The library's own descriptors count too.
+bool is_open_here(const struct stat& facts);
 
 // Whether any of those would be a file. It flushes nothing.
 bool has_open_output_file();

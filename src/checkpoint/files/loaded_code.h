@@ -15,14 +15,23 @@ struct LoadedCode {
 };
 LoadedCode look_at_loaded_code();
 
+struct Hook {
+  void* replacement = nullptr;
+  void** real = nullptr;  // where the replacement finds the function
+};
 struct Diversion {
   const char* name;
-  void* replacement;
-  void** real;                    // where the replacement finds the function
+  Hook own;
+  Hook over_a_tool{};             // for imports that a profiler, say, has turned to a function of its own
   const char* library = nullptr;  // if only code that names it calls the same function
   bool is_in_library = false;     // only the calls of that library itself are meant
 };
-// Has all loaded code but this library call the replacements. It does nothing unless more has been loaded since.
-void divert_imports(std::span<const Diversion> diversions);
+enum class Objects : bool { kNew, kAll };
+// Has loaded code, but for this library, call the replacements.
+void divert_imports(std::span<const Diversion> diversions, Objects objects);
+// Whether some import leads to a second tool's function, and so cannot be diverted.
+bool has_lost_an_import();
+// The function that the loader has given `address` for. That may be only a program's stub, which leads to its import.
+void* definition_of(const char* name, void* address);
 
 }  // namespace halyard::checkpoint

@@ -2,8 +2,6 @@
 
 #include "checkpoint/files/open_watch.h"
 #include "checkpoint/session/own_work.h"
-#include "checkpoint/session/thresholds.h"
-#include "collective/operations.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -27,74 +25,78 @@ bool LoopFiles::names_any(const archive::NotesOfParts& saved) {
 }
 
 void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job) {
-  found_ = {};
-  found_.is_of_this_job = is_of_this_job;
+  found_ = {.is_of_step_call = true};
+  restored_.emplace();
   for (const auto& [member, bytes] : saved) {
-    std::optional<FileNotes> notes = FileNotes::decode(bytes);
-    if (!notes) continue;
-    if (!found_.notes) found_.notes = FileNotes{.saved_at = notes->saved_at, .saved_before = notes->saved_before};
-    merge_notes(notes->files, found_.notes->files);
-    found_.notes->doubts.merge(notes->doubts);
+    FileNotes notes = FileNotes::decode(bytes).value_or(FileNotes());
+    restored_->merge(notes.history ? SavedHistory::decode(*notes.history) : SavedHistory::of_old_notes(notes.files));
+    merge_notes(notes.files, found_.files);
+    found_.doubts.merge(notes.doubts);
+    found_.is_of_step_call &= notes.is_of_step_call;
   }
-  if (found_.notes) found_.own = found_.notes->files;
-  agreement.attempt([&] { files_.compare(session_.agent(), found_); });
+  agreement.attempt([&] { files_.take_doubts(session_.agent(), found_); });
   std::map<std::string, uint64_t> plain_lengths;
-  for (const auto& [name, note] : found_.own)
+  for (const auto& [name, note] : found_.files)
     if (!note.is_of_steps()) plain_lengths[name] = note.end.length;
   declared_.compare(agreement, saved, plain_lengths, is_recut, is_of_this_job);
 }
 
-// One rank's set-up may clear the folder that the others write to. Unless a file has gone, this takes the one round
-// that carries the errors.
-void LoopFiles::ask_who_cleared(Agreement& agreement) {
-  uint64_t most = found_.gone.size();
-  agreement.maximum(most);
-  if (most == 0) return;
-  Group& group = session_.group();
-  std::vector<uint64_t> own(most), all(most * group.members().size());
-  std::ranges::transform(found_.gone, own.begin(),
-                         [](const std::string& name) { return key_of_path(path_of_file(name)); });
-  allgather(group, std::as_bytes(std::span(own)), std::as_writable_bytes(std::span(all)));
-  agreement.attempt([&] { files_.mark_emptied_by_set_up(all); });
-  agreement.maximum_of_each(all);
-  for (size_t at = most * group.members().self(); const std::string& name : found_.gone)
-    if (all[at++] != 0) found_.cleared.insert(name);
-}
-
+// What follows the restore of a save by hand may be its next step, or still what comes before the steps. Only the first
+// call tells, and so the files are compared at both.
 void LoopFiles::restore(uint64_t step) {
-  files_.restore(session_.identity(), found_);
+  files_.enter_loop(session_.agent(), session_.identity(), true);
   declared_.restore(step);
+  is_step_call_ = found_.is_of_step_call;
+  if (!is_step_call_) files_.begin_steps(session_.identity(), &restored_.value(), true);
   found_ = {};
-  first_step_ = step, phase_ = Phase::kBeforeAnyCall;
+  first_step_ = step;
+  phase_ = Phase::kBeforeAnyCall;
 }
 
 void LoopFiles::start() {
-  files_.start_loop(session_.agent(), session_.identity());
+  files_.enter_loop(session_.agent(), session_.identity(), false);
   declared_.start();
-  first_step_ = 0, phase_ = Phase::kBeforeAnyCall;
+  restored_.reset();
+  is_step_call_ = false;
+  files_.begin_steps(session_.identity(), nullptr, true);
+  first_step_ = 0;
+  phase_ = Phase::kBeforeAnyCall;
 }
 
-void LoopFiles::on_call(uint64_t step, bool is_step, bool saves) {
+// The loop has gone beyond its first step with no step call for that.
+void LoopFiles::pass_point() {
+  if (restored_ && is_step_call_) files_.begin_steps(session_.identity(), &*restored_, false);
+  restored_.reset();
+}
+
+void LoopFiles::on_call(uint64_t step, bool is_step) {
   declared_.on_call(step, is_step);
   if (phase_ != Phase::kGoneOn && step != first_step_) {
+    pass_point();
     files_.after_first_step(session_.agent());
     phase_ = Phase::kGoneOn;
-  } else if (phase_ == Phase::kBeforeAnyCall) {
-    files_.before_steps(session_.identity(), is_step, saves);
+  } else if (phase_ == Phase::kBeforeAnyCall && is_step) {
+    files_.begin_steps(session_.identity(), restored_ ? &*restored_ : nullptr, false);
+    restored_.reset();
     phase_ = Phase::kAtFirstStep;
   }
-  if (++calls_ % kCallsBetweenLogs == 0) files_.read_log();
-  files_.at_each_call(phase_ == Phase::kGoneOn);
+  if (!restored_) is_step_call_ = is_step;
+  next_tick();
+  if (is_log_long()) files_.read_log();
 }
 
 void LoopFiles::begin_save() {
-  save_ = files_.begin_save(session_.agent(), session_.identity(), [&] { return declared_.begin_save(); });
+  save_ = files_.begin_save(session_.agent(), session_.identity(), restored_ ? &*restored_ : nullptr,
+                            [&] { return declared_.begin_save(); });
+  save_.notes.is_of_step_call = is_step_call_;
 }
 
-void LoopFiles::finish() {
+void LoopFiles::finish(bool is_outermost) {
   const OwnWork work(session_);
   declared_.finish();
-  files_.finish_loop(session_.agent());
+  pass_point();
+  leave();
+  files_.finish_loop(session_.agent(), is_outermost && session_.is_whole_job() ? &session_.group() : nullptr);
 }
 
 }  // namespace halyard::checkpoint

@@ -17,34 +17,36 @@ class LoopFiles {
   static bool names_any(const archive::NotesOfParts& saved);
   // Collective after a recut. It leaves an error with `agreement` if some file is not as the checkpoint has noted it.
   void compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job);
-  // Collective, and throws those errors at every member. It has nothing to do if no member's notes name a file.
-  void ask_who_cleared(Agreement& agreement);
-  // After that, unless the loop starts from its initial state.
+  // Once that has found none, unless the loop starts from its initial state.
   void restore(uint64_t step);
   void start();
   // The restore has been refused.
   void put_back() { declared_.put_back(); }
 
-  void on_call(uint64_t step, bool is_step, bool saves);
+  void on_call(uint64_t step, bool is_step);
   // Flushes. Of a save that comes before any call, the notes are as good as those that were restored.
   void begin_save();
   size_t notes_bytes() const { return save_.notes_bytes; }
   // For the save's thread.
   FileSave& save() { return save_; }
-  void finish();
+  // Collective.
+  void finish(bool is_outermost);
   void leave() { files_.leave_loop(session_.identity()); }
 
  private:
   enum class Phase : uint8_t { kBeforeAnyCall, kAtFirstStep, kGoneOn };
 
+  void pass_point();
+
   const Session& session_;
   OutputFiles& files_ = OutputFiles::of_process();
   DeclaredLoop declared_{session_, files_.declared()};
-  OutputFiles::Found found_;
+  FileNotes found_;
+  std::optional<SavedHistory> restored_;  // until the loop has come to the point of its save
   FileSave save_;
   Phase phase_ = Phase::kGoneOn;
   uint64_t first_step_ = 0;
-  uint64_t calls_ = 0;
+  bool is_step_call_ = false;  // the latest call, or before the point the one that has saved
 };
 
 }  // namespace halyard::checkpoint

@@ -11,8 +11,6 @@
 #include <mutex>
 #include <set>
 
-#include "checkpoint/files/open_watch.h"
-
 namespace halyard::checkpoint {
 namespace {
 
@@ -32,10 +30,9 @@ struct WatchedUnits {
   std::multiset<int32_t> in_use;
   std::map<std::pair<dev_t, ino_t>, int> failed_writes;
   std::map<int32_t, bool> pipes;  // and whether the latest statement has written
-  std::set<int32_t> unread;
 
   void forget(int32_t unit) {
-    pipes.erase(unit), unread.erase(unit);
+    pipes.erase(unit);
     const auto known = descriptors.extract(unit);
     const auto entry = known ? by_descriptor.find(known.mapped()) : by_descriptor.end();
     if (entry != by_descriptor.end() && entry->second == unit) by_descriptor.erase(entry);
@@ -53,7 +50,6 @@ void note_transfer(const void* statement, bool writes) {
   WatchedUnits& units = watched_units();
   const std::lock_guard lock(units.mutex);
   if (const auto pipe = units.pipes.find(unit); pipe != units.pipes.end()) pipe->second = writes;
-  if (!writes && units.unread.erase(unit) != 0) on_first_read(units.descriptors.at(unit));
 }
 
 }  // namespace
@@ -61,7 +57,10 @@ void note_transfer(const void* statement, bool writes) {
 void (*real_open_unit)(void*) = nullptr, (*real_close_unit)(void*) = nullptr;
 void (*real_read_unit)(void*) = nullptr, (*real_write_unit)(void*) = nullptr;
 
-void read_watched_unit(void* statement) { note_transfer(statement, false), real_read_unit(statement); }
+void read_watched_unit(void* statement) {
+  if (has_opened_a_pipe.load(std::memory_order_relaxed)) note_transfer(statement, false);  // the mutex orders the rest
+  real_read_unit(statement);
+}
 
 void write_watched_unit(void* statement) {
   if (has_opened_a_pipe.load(std::memory_order_relaxed)) note_transfer(statement, true);  // the mutex orders the rest
@@ -78,7 +77,7 @@ void open_watched_unit(void* statement) {
   const std::lock_guard lock(units.mutex);
   units.forget(unit);
   if (descriptor <= STDERR_FILENO) return;
-  units.by_descriptor[descriptor] = unit, units.descriptors[unit] = descriptor, units.unread.insert(unit);
+  units.by_descriptor[descriptor] = unit, units.descriptors[unit] = descriptor;
   if (struct stat facts{}; fstat(descriptor, &facts) == 0 && S_ISFIFO(facts.st_mode))
     units.pipes[unit] = false, has_opened_a_pipe = true;
 }

@@ -78,26 +78,23 @@ constexpr size_t kMostUnlistedFiles = 256;
 constexpr Duration kTimeToLookForAListedFile = 200us;
 // Saves of several loops may ask for a file's digests out of order.
 constexpr size_t kMostKnownDigests = 16;
-// So much of an undeclared file is compared on each side of the noted length.
-constexpr uint64_t kFileSampleBytes = 256;
-// And so much is searched for output that is there twice, or for a filling.
-constexpr uint64_t kSearchedFileBytes = 1 * kMiB;
-// What is added to a container lands within so much of its end. A shorter run of zeros there is taken for data.
-constexpr uint64_t kMeasuredContainerBytes = 4 * kMiB;
-constexpr uint64_t kLeastBlankBytes = 16;
-// A longer file is not taken for a total.
-constexpr size_t kLongestTotalBytes = 256;
-// A restore reads so much of the undeclared files, in case the program writes them anew.
-constexpr uint64_t kMostRememberedFileBytes = 64 * kMiB;
-// The table of the files that a process has opened, and how far a search in it goes.
-constexpr size_t kMostFirstOpenings = 16384;
-constexpr size_t kMostTriedSlots = 64;
-// Of the files that steps open and close, a save notes at least so many of the latest, and at most twice that.
-constexpr size_t kMostStepFiles = 1024;
-constexpr size_t kMostNotedWholeFiles = 16;
-// Between saves, the log of opened files is emptied once in so many calls.
-constexpr uint64_t kCallsBetweenLogs = 1024;
-constexpr Duration kFileTickCheckPeriod = 500us;
+// The log of what is done to files has room for about 400,000 events, but takes no more than that share of a limit on
+// addresses. A step call reads it once it is long.
+constexpr size_t kOpenLogBytes = 64 * kMiB;
+constexpr size_t kAddressesPerByteOfLog = 256;
+constexpr size_t kLongOpenLogBytes = 256 * kKiB;
+constexpr Duration kTimeToWriteAnEvent = 2s;
+// A child in which the children's library has not begun by then is not watched.
+constexpr Duration kTimeToEnterAChild = 60s;
+constexpr uint64_t kTicksOfAnIncarnation = uint64_t{1} << 40;
+// A save notes so many of the undeclared files that are written once, and as many inputs.
+constexpr size_t kMostNotedFiles = 8192;
+// A file whose date is too recent to show a later change is noted by its digest, up to this length.
+constexpr uint64_t kLongestDigestedFile = 16 * kMiB;
+// A file that a server has dated so long ago will not get that date again.
+constexpr Duration kAgeOfAnOldInput = 1h;
+// The ranks pool so many names of files in one round.
+constexpr size_t kPooledItemsAtOnce = 1 << 18;
 // Two changes of a file that are closer than this may get the same time.
 constexpr std::chrono::seconds kCoarsestFileTime = 3s;
 // By one rank's message.

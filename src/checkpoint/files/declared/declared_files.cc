@@ -198,6 +198,11 @@ bool DeclaredFiles::covers(const std::string& name) const {
   return open_.contains(name) || added_.contains(name);
 }
 
+bool DeclaredFiles::knows(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return covers(name) || closed_.find(name) != nullptr;
+}
+
 bool DeclaredFiles::is_any_open() const {
   const std::lock_guard lock(mutex_);
   return !open_.empty();

@@ -32,6 +32,8 @@ class DeclaredFiles {
 
   // Whether the name is that of an open or an added file, which no other check need look at.
   bool covers(const std::string& name) const;
+  // Or of one that has been closed.
+  bool knows(const std::string& name) const;
   bool is_any_open() const;
   // Before the program's buffers are flushed. It calls the flushes of added files, and a failure fails the next save.
   void begin_flush();

@@ -1,0 +1,376 @@
+#include "checkpoint/files/file_history.h"
+
+#include <algorithm>
+
+#include "base/digest.h"
+#include "checkpoint/session/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+using How = FileEvent::How;
+
+uint64_t key_of_name(const std::string& name) { return digest(std::as_bytes(std::span(name))); }
+
+std::string_view folder_in(std::string_view name) { return name.substr(0, name.rfind('/') + 1); }
+
+}  // namespace
+
+// A process that rejoins goes back over its own output too. What its set-up has made and holds open, no other will make.
+void FileHistory::begin_life(uint64_t life, bool has_gone_back, WorkStart start) {
+  has_gone_back_ = has_gone_back;
+  era_ = {life, 0};
+  start_ = start;
+  std::erase_if(files_, [](const auto& each) { return !each.second.writable; });
+  noted_.clear();
+  read_.clear();
+  unsettled_.clear();
+  cleared_.clear();
+  to_look_at_.clear();
+  for (auto& [name, file] : files_) {
+    const File old = std::exchange(file, {});
+    const bool is_of_set_up = old.changed_tick < first_step_tick_ && old.note.whole_tick != 0;
+    file.writable = old.writable;
+    file.note.marks = old.note.marks & (WatchNote::kPrivate | WatchNote::kLeftOut);
+    if (is_of_set_up) file.note = old.note;
+    if (is_of_set_up) file.story[era_].marks = Deeds::kUntouched;
+    noted_.insert(name);
+    to_look_at_.insert(name);
+  }
+  first_ticks_.clear();
+}
+
+bool FileHistory::is_in_steps(uint64_t tick) const {
+  return std::ranges::any_of(first_ticks_, [=](const auto& loop) { return loop.second <= tick; });
+}
+
+FileHistory::File& FileHistory::touch(const std::string& name, const FileEvent& event) {
+  File& file = files_[name];
+  if (!file.first_call) {
+    file.first_call = event.how;
+    file.first_found = event.found;
+    file.first_tick = event.tick;
+    file.first_era = era_.number;
+    const bool may_be_input = event.found.length > 0 && (event.how == How::kRead || event.how == How::kWritable);
+    if (may_be_input && !has_gone_back_ && inputs_.size() < kMostNotedFiles &&
+        (!event.found.has_whole_seconds() || file_system_.is_settled(name, event.found, event.time, file_system_.steady_time())))
+      inputs_.emplace(key_of_name(name), version_of(event.found));
+  }
+  return file;
+}
+
+void FileHistory::on_event(const std::string& name, const FileEvent& event) {
+  if (event.how == How::kFolderMoved) return on_folder_moved(name, event);
+  File& file = touch(name, event);
+  if ((event.flags & FileEvent::kIsPrivate) != 0) file.note.marks |= WatchNote::kPrivate;
+  const bool appends = (event.flags & FileEvent::kAppends) != 0;
+  if (event.how == How::kUpdated && file.writable && file.writable->is_surely_seen && file.writable->tick != 0)
+    file.writable.reset();
+  if (event.how != How::kWrittenOver) settle_writable(name, file, event.found, event.tick);
+  switch (event.how) {
+    case How::kRead:
+      return on_read(name, file, event);
+    case How::kReplaced:
+    case How::kRemoved:
+      return on_whole(name, file, event);
+    case How::kUpdated:
+    case How::kMapped:
+      return on_update(name, file, event.tick, appends, event.found.length);
+    case How::kWrittenOver:
+      to_look_at_.insert(name);
+      return on_written_over(name, file, event);
+    default:
+      if (appends) file.story[era_].marks |= Deeds::kOpenedToAppend;
+      const bool is_surely_seen = appends || (event.flags & FileEvent::kIsTracked) != 0;
+      if (!is_surely_seen && event.found.has_whole_seconds() && !file_system_.is_settled(name, event.found, event.time, event.time))
+        return on_update(name, file, event.tick, false, event.found.length);
+      if (!file.writable || file.writable->tick != 0)
+        file.writable = {.stamp = event.found, .tick = event.tick, .appends = appends, .is_surely_seen = is_surely_seen};
+      to_look_at_.insert(name);
+  }
+}
+
+void FileHistory::on_read(const std::string& name, File& file, const FileEvent& event) {
+  Deeds& deeds = file.story[era_];
+  if (!deeds.first_read) deeds.first_read = Sight::of(event, machine_);
+  if (file.note.whole_tick != event.tick) file.use = File::Use::kReadBack;
+  if (!has_gone_back_ || !is_in_steps(event.tick)) return;
+  deeds.marks |= Deeds::kReadInSteps;
+  if (read_.size() < kMostNotedFiles) read_.insert(name);
+}
+
+void FileHistory::on_whole(const std::string& name, File& file, const FileEvent& event) {
+  Deeds& deeds = file.story[era_];
+  const bool removes = event.how == How::kRemoved;
+  const bool is_just_after_restore = event.tick == tick_after_save_by_hand_;
+  deeds.marks |= removes ? Deeds::kRemoved : Deeds::kReplaced;
+  if (!deeds.first_whole) deeds.first_whole = Sight::of(event, machine_);
+  if (removes && is_just_after_restore && event.found.exists() && deeds.has(Deeds::kSkipped)) cleared_.insert(name);
+  const bool thins = removes && is_in_steps(event.tick) && !is_just_after_restore && file.note.tick() != 0 &&
+                     file.note.tick() < event.tick && !file.note.has(WatchNote::kPrivate);
+  if (file.use == File::Use::kReadBack && is_in_steps(event.tick) && !removes) warn(name, FileDoubt::kCountedAgain);
+  file.use = thins ? File::Use::kThinned : File::Use::kPlain;
+  if (file.writable && file.writable->tick != 0) file.writable.reset();
+  note_change(name, file, event.tick);
+  deeds.whole_tick = file.note.whole_tick = event.tick;
+}
+
+// Another rank may make the file anew in each step, so only what goes on from step to step draws a warning.
+void FileHistory::on_update(const std::string& name, File& file, uint64_t tick, bool appends, uint64_t length) {
+  Deeds& deeds = file.story[era_];
+  deeds.marks |= appends ? Deeds::kAppended : Deeds::kUpdated;
+  const bool goes_on = file.note.tick() != 0 && file.note.tick() < tick && is_in_steps(tick);
+  const bool is_first_line = file.note.tick() == 0 && (length == 0 || file_system_.is_older_than(name, file.first_found, start_));
+  if (appends && (is_first_line || (goes_on && (length > file.length_at_append || file.note.whole_tick != 0))))
+    warn(name, FileDoubt::kAppended);
+  if (!appends && goes_on)
+    warn(name, file.use == File::Use::kReadBack ? FileDoubt::kCountedAgain : FileDoubt::kAddedAgain);
+  if (appends) file.length_at_append = length;
+  note_change(name, file, tick);
+  deeds.update_tick = std::max(deeds.update_tick, tick);
+  file.note.update_tick = std::max(file.note.update_tick, tick);
+  if (file.note.whole_tick != tick) updated_.insert(name);
+}
+
+void FileHistory::on_written_over(const std::string& name, File& file, const FileEvent& event) {
+  Deeds& deeds = file.story[era_];
+  Deeds::Cover& cover = deeds.cover;
+  if (file.writable && file.writable->tick != 0) file.writable.reset();
+  if (cover.tick == event.tick && !cover.extent.covers(cover.length)) {
+    cover.extent.add(event.extent);
+    cover.length = event.length;
+    cover.sight.time = event.time;
+  } else if (cover.tick == 0 || (!cover.extent.covers(cover.length) && event.extent.covers(event.length))) {
+    cover = {event.tick, event.length, event.extent, Sight::of(event, machine_)};
+  }
+  // Other ranks may have written the rest.
+  if (event.extent.low == 0) deeds.whole_tick = file.note.whole_tick = event.tick;
+  if (event.extent.covers(event.length) && file.use != File::Use::kReadBack) risks_.erase(name);
+}
+
+void FileHistory::on_folder_moved(const std::string& name, FileEvent event) {
+  event.how = How::kRemoved;
+  const std::string folder = name + '/';
+  const std::vector<std::string> within(noted_.lower_bound(folder), noted_.lower_bound(name + char{'/' + 1}));
+  for (const std::string& each : within) on_event(each, event);
+}
+
+// Of the files that are written once, only the first are noted. A restart repeats no other call on such a file.
+void FileHistory::note_change(const std::string& name, File& file, uint64_t tick) {
+  file.changed_tick = std::max(file.changed_tick, tick);
+  to_look_at_.insert(name);
+  if (noted_.size() < kMostNotedFiles || file.first_tick < tick || !is_in_steps(tick))
+    noted_.insert(name);
+  else if (!noted_.contains(name))
+    lacks_files_ = true;
+}
+
+void FileHistory::settle_writable(const std::string& name, File& file, const Stamp& found, uint64_t tick) {
+  if (!file.writable || file.writable->stamp == found) return;
+  const Writable before = *file.writable;
+  file.writable->stamp = found;
+  if (before.tick != 0) file.writable.reset();
+  // A new link or mode changes only the ctime.
+  if (found.length != before.stamp.length || found.written_at != before.stamp.written_at || found.inode != before.stamp.inode)
+    on_update(name, file, before.tick != 0 ? before.tick : tick, before.appends, before.stamp.length);
+}
+
+void FileHistory::refresh(const std::string& name, File& file) {
+  file.note.machine = file_system_.machine_of(name);
+  file.note.marks |= WatchNote::kUnsettled;
+  file.note.digest = 0;
+  unsettled_[name] = file_system_.steady_time();
+}
+
+void FileHistory::look(std::span<const HeldFile> held, uint64_t tick) {
+  std::map<std::string, const HeldFile*> all;
+  for (const std::string& name : to_look_at_) all[name] = nullptr;
+  for (const HeldFile& each : held) all[each.name] = &each;
+  for (const auto& [name, open] : all) {
+    const Stamp found = open ? open->stamp : file_system_.stamp_of(name);
+    File& file = touch(name, {.how = How::kWritable, .found = found, .tick = tick});
+    if (open && file.writable && file.writable->tick == 0 && file.writable->offset != open->offset &&
+        file.writable->stamp == found && found.has_whole_seconds())
+      on_update(name, file, tick, false, found.length);
+    if (open && file.writable) file.writable->appends |= open->appends;
+    if (file.writable && file.writable->tick != 0 && open) file.writable->tick = tick;
+    settle_writable(name, file, found, tick);
+    file.writable.reset();
+    file.note.marks &= ~uint64_t{WatchNote::kOpen | WatchNote::kUnflushed};
+    if (open) {
+      file.writable = {.stamp = found, .offset = open->offset, .appends = open->appends};
+      file.note.marks |= WatchNote::kOpen | (open->is_unflushed ? uint64_t{WatchNote::kUnflushed} : 0);
+      noted_.insert(name);
+    }
+    if (!file.is_restored || to_look_at_.contains(name)) file.note.stamp = found;
+    if (noted_.contains(name)) refresh(name, file);
+    steps_thin_ |= file.use == File::Use::kThinned && !found.exists();
+    // Scratch under a name of its own is of no interest once it has gone.
+    if (!found.exists() && file.note.has(WatchNote::kPrivate) && !file.is_restored) {
+      for (std::set<std::string>* names : {&noted_, &read_, &updated_, &cleared_}) names->erase(name);
+      unsettled_.erase(name);
+      files_.erase(name);
+    }
+  }
+  to_look_at_.clear();
+  for (const HeldFile& each : held) to_look_at_.insert(each.name);
+}
+
+void FileHistory::leave_out(const std::string& name) { files_[name].note.marks |= WatchNote::kLeftOut; }
+
+void FileHistory::begin_steps(uint64_t loop, uint64_t tick) {
+  first_ticks_[loop] = tick;
+  first_step_tick_ = std::min(first_step_tick_, tick);
+}
+
+uint64_t FileHistory::marks_of_comparison(const std::string& name, const WatchNote& note) {
+  const Stamp found = file_system_.stamp_of(name);
+  if (note.stamp.exists() && file_system_.is_elsewhere(note, found)) return Deeds::kUnlike | Deeds::kElsewhere;
+  if (found == note.stamp &&
+      (!note.has(WatchNote::kUnsettled) || (note.digest != 0 && note.digest == file_system_.digest_of(name))))
+    return Deeds::kAsSaved;
+  const bool is_gone = note.stamp.exists() && (!found.exists() || found.length < note.stamp.length);
+  return Deeds::kUnlike | (is_gone ? uint64_t{Deeds::kGone} : 0);
+}
+
+// What only the first start or step 0 has made is skipped as much as the steps are.
+void FileHistory::skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick) {
+  File& file = files_[name];
+  const WatchNote& note = saved.note;
+  for (const auto& [era, deeds] : saved.story)
+    if (era.life != era_.life) file.story[era] = deeds;
+  noted_.insert(name);
+  file.note.marks |= note.marks & WatchNote::kLeftOut;
+  uint64_t marks = 0;
+  if (note.has(WatchNote::kUnflushed))
+    marks |= Deeds::kWasUnflushed | (note.tick() != 0 ? uint64_t{Deeds::kWasWritten} : 0);
+  if (note.has(WatchNote::kPrivate)) marks |= Deeds::kPrivate;
+  const bool is_skipped = note.has(WatchNote::kChangedInLoop) || (note.tick() != 0 && !file.first_call && !file.is_restored);
+  if (marks == 0 && !is_skipped) return;
+  Deeds& deeds = file.story[era_];
+  deeds.marks = marks;
+  if (!is_skipped) return;
+  deeds.marks |= Deeds::kSkipped | marks_of_comparison(name, note);
+  if (note.has(WatchNote::kOpen)) deeds.marks |= Deeds::kWasOpen;
+  deeds.saved_whole_tick = note.whole_tick;
+  deeds.saved_update_tick = note.update_tick;
+  deeds.saved_length = note.stamp.length;
+  if (deeds.has(Deeds::kAsSaved)) deeds.as_saved_tick = note.tick();
+  if (note.has(WatchNote::kChangedInLoop)) file.changed_tick = tick;
+  const uint64_t own_marks = file.note.marks & (WatchNote::kLeftOut | WatchNote::kOpen | WatchNote::kUnflushed);
+  file.note = note;
+  file.note.marks = own_marks | (note.marks & (WatchNote::kPrivate | WatchNote::kUnsettled));
+  file.is_restored = true;
+  unsettled_.erase(name);
+}
+
+void FileHistory::skip(const SavedHistory& saved, uint64_t tick, bool is_by_hand) {
+  if (!has_gone_back_) inputs_.clear();  // this life has not found them as a calm run does
+  has_gone_back_ = true;
+  if (era_.number++ == 0) start_ = saved.start;
+  inputs_.insert(saved.inputs.begin(), saved.inputs.end());
+  lacks_files_ |= saved.lacks_files;
+  finds_all_noted_ &= !saved.lacks_files;
+  steps_thin_ |= saved.steps_thin;
+  tick_after_save_by_hand_ = is_by_hand ? tick : 0;
+  for (const auto& [name, file] : saved.files) skip_file(name, file, tick);
+}
+
+// A later date on another file of its folder shows that the file system's clock has gone on. An open file that is only
+// appended to shows any change by its length.
+void FileHistory::settle_stamps() {
+  std::map<std::string_view, int64_t> latest;
+  for (const auto& [name, seen_at] : unsettled_) {
+    int64_t& date = latest[folder_in(files_.find(name)->first)];
+    date = std::max(date, files_.at(name).note.stamp.changed_at);
+  }
+  std::erase_if(unsettled_, [&](const auto& each) {
+    const auto& [name, seen_at] = each;
+    File& file = files_.at(name);
+    const Stamp& stamp = file.note.stamp;
+    const bool is_settled = !stamp.exists() || stamp.changed_at < latest.at(folder_in(name)) ||
+                            (file.writable && file.writable->appends) || file_system_.is_settled(name, stamp, seen_at, file_system_.steady_time());
+    if (is_settled) file.note.marks &= ~uint64_t{WatchNote::kUnsettled};
+    if (!is_settled && !file.writable && file.note.digest == 0) file.note.digest = file_system_.digest_of(name);
+    return is_settled;
+  });
+}
+
+SavedHistory FileHistory::save(uint64_t loop, uint64_t tick) {
+  settle_stamps();
+  for (const std::string& name : std::exchange(cleared_, {}))
+    if (File& file = files_.at(name); !file.note.stamp.exists()) file.story[era_].marks |= Deeds::kCleared;
+  const auto first = first_ticks_.find(loop);
+  SavedHistory saved{.tick = tick, .lacks_files = lacks_files_, .steps_thin = steps_thin_, .start = start_, .inputs = inputs_};
+  const auto add = [&](const std::string& name) {
+    const File& file = files_.at(name);
+    SavedHistory::File own{file.note, has_gone_back_ ? story_of(name, file) : Story()};
+    if (first != first_ticks_.end() && file.changed_tick >= first->second) own.note.marks |= WatchNote::kChangedInLoop;
+    if (has_gone_back_ && !is_worth_saving(own.story, era_.life))
+      std::erase_if(own.story, [&](const auto& each) { return each.first.life == era_.life; });
+    if (own.note.tick() != 0 || own.note.has(WatchNote::kUnflushed) || !own.story.empty())
+      saved.files.emplace_hint(saved.files.end(), name, std::move(own));
+  };
+  std::ranges::for_each(noted_, add);
+  std::ranges::for_each(read_, add);
+  return saved;
+}
+
+Story FileHistory::story_of(const std::string& name, const File& file) {
+  Story story = file.story;
+  uint64_t marks = file.note.has(WatchNote::kLeftOut) ? uint64_t{Deeds::kExempt} : 0;
+  if (file.first_call == How::kRead || file.first_call == How::kWritable) {
+    const Stamp& found = file.first_found;
+    if (const auto input = inputs_.find(key_of_name(name)); input != inputs_.end() && input->second == version_of(found))
+      story[{era_.life, file.first_era}].marks |= Deeds::kUntouched;
+    else if (found.exists() && file_system_.is_older_than(name, found, start_))
+      marks |= Deeds::kUntouched;
+    else if (found.length == 0 && finds_all_noted_)
+      marks |= found.exists() ? Deeds::kFoundEmpty : Deeds::kFoundMissing;
+  }
+  if (marks != 0) story[{era_.life, 0}].marks |= marks;
+  return story;
+}
+
+void FileHistory::for_each_story(FunctionRef<void(const std::string&, Story)> visit) {
+  for (const auto& [name, file] : files_) visit(name, story_of(name, file));
+}
+
+std::optional<Stamp> FileHistory::first_stamp_of(const std::string& name) const {
+  const auto file = files_.find(name);
+  const bool was_there = file != files_.end() && file->second.first_call && file->second.first_found.exists();
+  return was_there ? std::optional(file->second.first_found) : std::nullopt;
+}
+
+bool FileHistory::was_emptied(const std::string& name) const {
+  const auto file = files_.find(name);
+  return file != files_.end() && std::ranges::any_of(file->second.story, [&](const auto& each) {
+           return each.first.life == era_.life && each.second.has(Deeds::kReplaced | Deeds::kRemoved);
+         });
+}
+
+bool FileHistory::is_left_out(const std::string& name) const {
+  const auto file = files_.find(name);
+  return file != files_.end() && file->second.note.has(WatchNote::kLeftOut);
+}
+
+bool FileHistory::is_private(const std::string& name) const {
+  const auto file = files_.find(name);
+  return file != files_.end() && file->second.note.has(WatchNote::kPrivate) && file->second.note.whole_tick != 0;
+}
+
+void FileHistory::warn(const std::string& name, FileDoubt risk) {
+  if (risks_.size() < kMostNotedFiles) risks_.emplace(name, risk);
+}
+
+FileDoubts FileHistory::risks() const {
+  FileDoubts risks = risks_;
+  std::erase_if(risks, [&](const auto& each) {
+    const auto file = files_.find(each.first);
+    return file == files_.end() || !file->second.note.stamp.exists() ||
+           file->second.note.has(WatchNote::kPrivate | WatchNote::kLeftOut);
+  });
+  return risks;
+}
+
+}  // namespace halyard::checkpoint

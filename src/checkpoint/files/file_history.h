@@ -1,0 +1,126 @@
+// What one rank knows of the undeclared files. Events, looks and restores go in, and notes and stories come out. It makes
+// no system call, so that a model can drive it.
+#pragma once
+
+#include <set>
+#include <span>
+#include <unordered_map>
+#include <utility>
+
+#include "base/function_ref.h"
+#include "checkpoint/files/saved_history.h"
+
+namespace halyard::checkpoint {
+
+// The files as they are now.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Stamp stamp_of(const std::string& name) = 0;
+  // Or 0 if it cannot be read cheaply and harmlessly.
+  virtual uint64_t digest_of(const std::string& name) = 0;
+  // Whether any change after `at` gives it another stamp. It has had this one since `seen_at`. Both are steady times.
+  virtual bool is_settled(const std::string& name, const Stamp& stamp, int64_t seen_at, int64_t at) = 0;
+  virtual bool is_older_than(const std::string& name, const Stamp& stamp, const WorkStart& start) = 0;
+  // As local_machine_of.
+  virtual uint64_t machine_of(const std::string& name) = 0;
+  virtual bool is_elsewhere(const WatchNote& note, const Stamp& found) = 0;
+  virtual int64_t steady_time() = 0;
+};
+
+// One that is open for writing, or mapped.
+struct HeldFile {
+  std::string name;
+  Stamp stamp{};
+  uint64_t offset = 0;
+  bool appends = false, is_unflushed = false;
+};
+
+class FileHistory {
+ public:
+  // `machine` stands for the steady clock that times the events.
+  FileHistory(FileSystem& files, uint64_t machine) : file_system_(files), machine_(machine) {}
+
+  // Before any event, and again whenever the process rejoins its job.
+  void begin_life(uint64_t life, bool has_gone_back, WorkStart start);
+  bool has_begun() const { return era_.life != 0; }
+  void on_event(const std::string& name, const FileEvent& event);
+  // Takes in what no event tells. All events so far must have been given.
+  void look(std::span<const HeldFile> held, uint64_t tick);
+  void leave_out(const std::string& name);
+
+  // What is changed from `tick` on belongs to that loop's steps.
+  void begin_steps(uint64_t loop, uint64_t tick);
+  bool is_running(uint64_t loop) const { return first_ticks_.contains(loop); }
+  void end_steps(uint64_t loop) { first_ticks_.erase(loop); }
+  // The program has come to the point of a save that it has restored. That of a save by hand is not known exactly.
+  void skip(const SavedHistory& saved, uint64_t tick, bool is_by_hand);
+  // Just after a look.
+  SavedHistory save(uint64_t loop, uint64_t tick);
+
+  bool has_gone_back() const { return has_gone_back_; }
+  Circumstances circumstances() const { return {.life = era_.life, .steps_thin = steps_thin_}; }
+  void for_each_story(FunctionRef<void(const std::string& name, Story story)> visit);
+  std::optional<Stamp> first_stamp_of(const std::string& name) const;
+  bool was_emptied(const std::string& name) const;  // in this life
+  bool is_left_out(const std::string& name) const;
+  bool is_private(const std::string& name) const;
+  // The closed files that steps have added to or changed in place since the last call, which a save is to sync.
+  std::set<std::string> take_updated() { return std::exchange(updated_, {}); }
+  // Files that a restart might put in doubt, as far as one rank can tell.
+  FileDoubts risks() const;
+  void forget_risks() { risks_.clear(); }
+
+ private:
+  // It may be written with no event.
+  struct Writable {
+    Stamp stamp;
+    uint64_t offset = 0;
+    uint64_t tick = 0;  // of its opening, or 0 if a look has found it open
+    bool appends = false, is_surely_seen = false;
+  };
+  struct File {
+    WatchNote note;
+    Story story;
+    std::optional<Writable> writable;
+    std::optional<FileEvent::How> first_call;  // in this life
+    Stamp first_found;
+    uint64_t first_tick = 0, first_era = 0, changed_tick = 0;
+    uint64_t length_at_append = 0;
+    enum class Use : uint8_t { kPlain, kReadBack, kThinned } use = Use::kPlain;
+    bool is_restored = false;
+  };
+
+  File& touch(const std::string& name, const FileEvent& event);
+  void on_read(const std::string& name, File& file, const FileEvent& event);
+  void on_whole(const std::string& name, File& file, const FileEvent& event);
+  void on_update(const std::string& name, File& file, uint64_t tick, bool appends, uint64_t length);
+  void on_written_over(const std::string& name, File& file, const FileEvent& event);
+  void on_folder_moved(const std::string& name, FileEvent event);
+  void note_change(const std::string& name, File& file, uint64_t tick);
+  void settle_writable(const std::string& name, File& file, const Stamp& found, uint64_t tick);
+  void refresh(const std::string& name, File& file);
+  void settle_stamps();
+  void skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick);
+  uint64_t marks_of_comparison(const std::string& name, const WatchNote& note);
+  Story story_of(const std::string& name, const File& file);
+  void warn(const std::string& name, FileDoubt risk);
+  bool is_in_steps(uint64_t tick) const;
+
+  FileSystem& file_system_;
+  const uint64_t machine_;
+  WorkStart start_;
+  Era era_;
+  bool has_gone_back_ = false, lacks_files_ = false, finds_all_noted_ = true, steps_thin_ = false;
+  std::unordered_map<std::string, File> files_;
+  std::map<uint64_t, uint64_t> first_ticks_;  // of the running loops
+  uint64_t first_step_tick_ = UINT64_MAX;     // of this life
+  uint64_t tick_after_save_by_hand_ = 0;
+  std::set<std::string> noted_, read_, to_look_at_, updated_, cleared_;
+  std::map<std::string, int64_t> unsettled_;  // and since when each has had its stamp
+  std::map<uint64_t, uint64_t> inputs_;
+  FileDoubts risks_;
+};
+
+}  // namespace halyard::checkpoint

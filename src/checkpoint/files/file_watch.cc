@@ -1,0 +1,204 @@
+#include "checkpoint/files/file_watch.h"
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/digest.h"
+#include "checkpoint/files/joint_verdict.h"
+#include "checkpoint/files/open_watch.h"
+#include "checkpoint/session/agreement.h"
+#include "checkpoint/session/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+const int64_t file_time_at_load = file_time();
+
+bool has_number(std::string_view name, const std::string& number) {
+  const auto is_digit_at = [&](size_t at) { return at < name.size() && name[at] >= '0' && name[at] <= '9'; };
+  for (size_t at = name.find(number); at != name.npos; at = name.find(number, at + 1))
+    if (!is_digit_at(at - 1) && !is_digit_at(at + number.size())) return true;
+  return false;
+}
+
+}  // namespace
+
+FileWatch::FileWatch(Doubts& doubts, IsDeclared is_declared) : doubts_(doubts), is_declared_(std::move(is_declared)) {}
+
+// The launcher tells how long the job has run only in whole seconds.
+void FileWatch::begin_life(const Launch& launch) {
+  if (history_.has_begun()) take_log();
+  raise_tick_to(world_incarnation * kTicksOfAnIncarnation + 1);  // so survivors and new ranks count alike
+  const bool has_gone_back = world_incarnation > 0;
+  const int64_t began_at = has_gone_back ? file_time() - (now() - launch.began + 2s).count() : file_time_at_load;
+  history_.begin_life(mix(launch.job, world_incarnation.load()), has_gone_back, {this_machine(), began_at});
+}
+
+void FileWatch::take_log() {
+  watch_opens_of_new_code();
+  const auto visit = [&](const FileEvent& event, std::string_view path) { on_event(event, std::string(path)); };
+  // A writer that is killed in the middle of a record hides all that follow.
+  for (const Time deadline = now() + kTimeToWriteAnEvent; !take_events(visit);) {
+    if (now() > deadline || has_watch_been_blind() || unwatched_.contains(kNameOfUnwatchedFiles))
+      return void(unwatched_.insert(kNameOfUnwatchedFiles));
+    std::this_thread::sleep_for(kHeldStreamCheckPeriod);
+  }
+  if (has_watch_been_blind()) unwatched_.insert(kNameOfUnwatchedFiles);
+}
+
+void FileWatch::on_event(FileEvent event, const std::string& path) {
+  using enum FileEvent::How;
+  if (event.how == kStarting || event.how == kStarted) return on_start(event, path);
+  const std::string name = name_of_resolved_file(path);
+  if (event.how == kPrivateFolder) return void(private_folders_.insert(name));
+  struct stat facts {};
+  facts.st_dev = event.device;
+  facts.st_ino = event.found.inode;
+  if (is_no_output(path) || (event.found.exists() && is_inherited(facts))) return;
+  if (event.how == kMapped || (event.how != kRead && is_private(name))) event.flags |= FileEvent::kIsPrivate;
+  history_.on_event(name, event);
+  if (event.how == kMapped && may_be_shared_memory(path)) return history_.leave_out(name);
+  if (event.how == kMapped) mapped_.insert(path);
+}
+
+bool FileWatch::is_private(const std::string& name) const {
+  if (has_number(name, std::to_string(getpid()))) return true;
+  for (size_t end = name.find('/'); end != name.npos && !private_folders_.empty(); end = name.find('/', end + 1))
+    if (private_folders_.contains(name.substr(0, end))) return true;
+  return false;
+}
+
+// posix_spawn's event may come after the child's own. Python asks ldconfig for libraries, which is static.
+void FileWatch::on_start(const FileEvent& event, const std::string& program) {
+  Start& latest = starts_[event.process];
+  if (event.time < latest.time || program.ends_with("ldconfig")) return;
+  if (!latest.program.empty() && !program.empty()) unwatched_.insert(latest.program);
+  latest = {event.time, program};
+}
+
+// One that lives may be just starting.
+void FileWatch::find_unwatched_children() {
+  const int64_t long_ago = files_.steady_time() - Duration(kTimeToEnterAChild).count();
+  std::map<pid_t, int64_t> over;
+  for (const auto& [process, start] : starts_)
+    if (start.time < long_ago || (!start.program.empty() && (process == 0 || kill(process, 0) != 0)))
+      over[process] = start.time;
+  take_log();
+  for (const auto& [process, time] : over) {
+    if (starts_.at(process).time != time) continue;
+    if (const std::string program = starts_.extract(process).mapped().program; !program.empty())
+      unwatched_.insert(program);
+  }
+}
+
+void FileWatch::doubt_what_was_unwatched() {
+  for (const std::string& name : unwatched_) doubts_.add(name, FileDoubt::kUnwatched);
+}
+
+// What is stored in a shared mapping is in the file at once, but need not change its dates.
+void FileWatch::add_mapped_files(std::vector<HeldFile>& held) {
+  if (mapped_.empty()) return;
+  const std::set<std::string> before = std::exchange(mapped_, {});
+  std::ifstream lines("/proc/thread-self/maps");
+  for (std::string line; std::getline(lines, line);)
+    if (const size_t at = line.find('/'); at != line.npos && line.find(" rw-s ") < at && before.contains(line.substr(at)))
+      mapped_.insert(line.substr(at));
+  for (const std::string& path : mapped_) {
+    const std::string name = name_of_resolved_file(path);
+    const Stamp stamp = files_.stamp_of(name);
+    history_.on_event(name, {.how = FileEvent::How::kMapped, .found = stamp, .tick = present_tick()});
+    if (const auto open = std::ranges::find(held, name, &HeldFile::name); open == held.end()) held.push_back({name, stamp});
+  }
+}
+
+void FileWatch::look(std::span<const SeenFile> open) {
+  take_log();
+  std::vector<HeldFile> held;
+  for (const SeenFile& file : open)
+    if (!file.is_only_synced && file.note.inode != 0)
+      held.push_back({file.name, Stamp::of(file.facts), file.offset, file.note.appends != 0,
+                      file.note.kind == FileNote::Kind::kUnflushed});
+  add_mapped_files(held);
+  history_.look(held, present_tick());
+}
+
+void FileWatch::start_loop(uint64_t loop, std::span<const SeenFile> open) {
+  if (!std::exchange(has_had_a_loop_, true)) watch_opens_again();
+  watch_children();
+  look(open);
+  history_.begin_steps(loop, next_tick());
+}
+
+// Ticks go on from the saved ones, so that those of a file's earlier and later changes can be compared.
+void FileWatch::skip(uint64_t loop, const SavedHistory& saved, bool is_by_hand, std::span<const SeenFile> open) {
+  raise_tick_to(saved.tick + 1);
+  start_loop(loop, open);
+  history_.skip(saved, present_tick(), is_by_hand);
+}
+
+SavedHistory FileWatch::save(uint64_t loop, std::vector<SeenFile>& open) {
+  find_unwatched_children();
+  if (has_gone_back()) doubt_what_was_unwatched();
+  look(open);
+  for (const std::string& name : history_.take_updated()) {
+    if (doubts_.is_ignored(name) || std::ranges::count(open, name, &SeenFile::name) != 0) continue;
+    std::optional<SeenFile> closed = see_closed_file(name);
+    if (closed) closed->note.kind = FileNote::Kind::kOfSteps;
+    if (closed) open.push_back(std::move(*closed));
+  }
+  return history_.save(loop, next_tick());
+}
+
+void FileWatch::end_loop(uint64_t loop) {
+  if (!history_.is_running(loop)) return;
+  take_log();
+  history_.end_steps(loop);
+  next_tick();
+}
+
+// A program with no loop sees to its files itself.
+void FileWatch::judge(Group* world, bool is_over) {
+  struct {
+    uint64_t has_gone_back, has_had_a_loop, steps_thin;
+  } words{has_gone_back(), has_had_a_loop_, history_.circumstances().steps_thin};
+  if (world) Agreement(*world).maximum(words);
+  if (words.has_gone_back == 0 || words.has_had_a_loop == 0) return;
+  find_unwatched_children();
+  doubt_what_was_unwatched();
+  if (!has_gone_back()) look({});
+  std::vector<FileCase> cases;
+  history_.for_each_story([&](const std::string& name, Story story) {
+    if (doubts_.is_ignored(name) || is_declared_(name) || history_.is_left_out(database_of(name))) story[{history_.circumstances().life}].marks |= Deeds::kExempt;
+    cases.push_back({name, std::move(story)});
+  });
+  const Circumstances circumstances{history_.circumstances().life, is_over, words.steps_thin != 0};
+  for (const auto& [name, doubt] : joint_verdict(world, std::move(cases), circumstances)) doubts_.add(name, doubt);
+}
+
+std::string FileWatch::next_warning(std::span<const SeenFile> open) {
+  FileDoubts risks;
+  for (const SeenFile& file : open)
+    if (!file.is_only_synced && file.note.kind == FileNote::Kind::kUnflushed && !history_.is_private(file.name))
+      risks.emplace(file.name, FileDoubt::kUnflushed);
+  for (const std::string& name : unwatched_) risks.emplace(name, FileDoubt::kUnwatched);
+  if (warned_of_.size() >= kMostNamedFiles) return "";
+  risks.merge(history_.risks());
+  for (const auto& [name, risk] : risks)
+    if (!doubts_.is_excused(name) && !is_declared_(name) && warned_of_.insert(name).second)
+      return describe_risk(name, risk);
+  history_.forget_risks();
+  return "";
+}
+
+bool FileWatch::was_emptied(const std::string& name) {
+  take_log();
+  return history_.was_emptied(name);
+}
+
+std::optional<Stamp> FileWatch::first_stamp_of(const std::string& name) {
+  take_log();
+  return history_.first_stamp_of(name);
+}
+
+}  // namespace halyard::checkpoint

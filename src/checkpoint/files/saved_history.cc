@@ -1,0 +1,90 @@
+#include "checkpoint/files/saved_history.h"
+
+#include "archive/sealed_block.h"
+
+namespace halyard::checkpoint {
+
+void SavedHistory::merge(SavedHistory other) {
+  tick = std::max(tick, other.tick);
+  lacks_files |= other.lacks_files;
+  steps_thin |= other.steps_thin;
+  if (start.machine == 0) start = other.start;
+  inputs.merge(other.inputs);
+  files.merge(other.files);
+  for (const auto& [name, theirs] : other.files) {  // those that both have
+    File& file = files.at(name);
+    const WatchNote own = file.note;
+    if (theirs.note.tick() > own.tick()) file.note = theirs.note;
+    file.note.marks = own.marks | theirs.note.marks;
+    file.note.whole_tick = std::max(own.whole_tick, theirs.note.whole_tick);
+    file.note.update_tick = std::max(own.update_tick, theirs.note.update_tick);
+    for (const auto& [era, deeds] : theirs.story) file.story[era].merge(deeds);
+  }
+}
+
+std::string SavedHistory::encode() const {
+  std::string bytes;
+  const auto put = [&]<typename Value>(const Value& value) {
+    static_assert(std::has_unique_object_representations_v<Value>);
+    bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
+  };
+  put(std::array<uint64_t, 3>{tick, lacks_files, steps_thin});
+  put(start);
+  put(uint64_t{inputs.size()});
+  for (const auto& [key, version] : inputs) put(std::array{key, version});
+  put(uint64_t{files.size()});
+  for (const auto& [name, file] : files) {
+    put(uint64_t{name.size()});
+    bytes += name;
+    put(file.note);
+    put(uint64_t{file.story.size()});
+    for (const auto& [era, deeds] : file.story) {
+      put(era);
+      put(deeds);
+    }
+  }
+  return bytes;
+}
+
+SavedHistory SavedHistory::decode(const std::string& bytes) {
+  archive::ValueReader reader(std::as_bytes(std::span(bytes)));
+  const auto for_each_item = [&](auto get_item) {
+    for (auto left = reader.get<uint64_t>(); left > 0 && !reader.has_overrun(); --left) get_item();
+  };
+  const auto [tick, lacks_files, steps_thin] = reader.get<std::array<uint64_t, 3>>();
+  SavedHistory saved{tick, lacks_files != 0, steps_thin != 0, reader.get<WorkStart>()};
+  for_each_item([&] {
+    const auto [key, version] = reader.get<std::array<uint64_t, 2>>();
+    saved.inputs[key] = version;
+  });
+  for_each_item([&] {
+    File& file = saved.files[reader.get_text()];
+    file.note = reader.get<WatchNote>();
+    for_each_item([&] {
+      Deeds& deeds = file.story[reader.get<Era>()];
+      deeds = reader.get<Deeds>();
+    });
+  });
+  return saved;
+}
+
+SavedHistory SavedHistory::of_old_notes(const std::map<std::string, FileNote>& notes) {
+  using enum FileNote::Kind;
+  SavedHistory saved{.tick = 2};
+  for (const auto& [name, old] : notes) {
+    if (old.kind < kFlushed || name == kNameOfStandardOutput || name == kNameOfPipesToChildren) continue;
+    const bool is_whole = old.kind >= kWhole;
+    WatchNote& note = saved.files[name].note;
+    note = {.stamp = {.inode = std::max<uint64_t>(old.inode, 1), .length = old.end.length},
+            .whole_tick = 1,
+            .update_tick = is_whole || old.is_changed == 0 ? 0U : 2U,
+            .machine = old.machine};
+    if (old.is_changed != 0 || old.kind == kLost) note.marks |= WatchNote::kChangedInLoop;
+    if (old.kind < kOfSteps) note.marks |= WatchNote::kOpen;
+    if (old.kind == kUnflushed) note.marks |= WatchNote::kUnflushed;
+    saved.steps_thin |= old.kind == kWhole && old.is_at_end != 0;
+  }
+  return saved;
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,1 @@
+halyard_unit_tests(files_model SHARDS 4)
