@@ -92,7 +92,7 @@ Failure FileResults::failure(const Disturbance& disturbance, const Path& file, c
       kOrIgnore)};
 }
 
-void FileResults::report() const {
+void FileResults::report(const Paths& left_in_place) const {
   const auto say = [](std::string_view what, const Paths& paths) {
     if (!paths.empty()) fmt::print(stderr, "halyard: rehearsal: {}: {}\n", what, listed(paths));
   };
@@ -103,6 +103,7 @@ void FileResults::report() const {
       those_of(others, [&](const Path& path) { return added_.contains(path); }));
   say("not compared, since they differ with no restart too",
       those_of(others, [&](const Path& path) { return !added_.contains(path); }));
+  say("compared, but with an earlier run's bytes wherever a run writes none, since the program needs them to be there", left_in_place);
   say("not compared, since HALYARD_IGNORE_FILES names them", undisturbed_.ignored);
   if (!undisturbed_.has_seen_all)
     fmt::print(stderr, "halyard: rehearsal: not compared: any file beyond the working directory's nearest {}\n",

@@ -26,7 +26,8 @@ class FileResults {
 
   Failure failure(const Disturbance& disturbance, const std::filesystem::path& file, const Written& restarted) const;
   // Says which files have been compared, and which not.
-  void report() const;
+  void report(const Paths& left_in_place) const;
+  const Paths& compared_whole() const { return whole_; }
 
  private:
   const Written undisturbed_;

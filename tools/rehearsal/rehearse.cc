@@ -56,6 +56,7 @@ class Rehearsal {
       reference_.lines = last_of_each_rank(reference_.lines);
     }
     run_control(plan_.pauses);
+    find_files_to_put_aside();
     const std::set<Line> at_odd = try_restarts(restarts("at an odd step", plan_.at_odd_steps));
     const std::set<Line> at_even = try_restarts(restarts("at an even step", plan_.at_even_steps));
     // A restart in a later loop prints the earlier loops' results again. Those do not depend on its step.
@@ -69,7 +70,7 @@ class Rehearsal {
     if (!run_with_a_doubt_.empty())  // the comparisons say more, if they find it too
       throw Failure{fmt::format("{}, the job names a file that it may have spoilt", run_with_a_doubt_),
                     kFileInDoubtStatus};
-    files_.report();
+    files_.report(left_in_place_);
     if (plan_.loops <= kMostLoopsStopped) return "restarts change nothing";
     return fmt::format("restarts in the first {0} and the last {0} of the {1} loops change nothing",
                        kMostLoopsStopped / 2, plan_.loops);
@@ -79,6 +80,32 @@ class Rehearsal {
   Disturbance restarts(const std::string& where, const Stops& stops,
                        archive::Stop::Kind kind = archive::Stop::kKill) const {
     return {"with a restart " + where, stops, kind, plan_.last_steps};
+  }
+
+  // A restarted run that leaves a part of a file unwritten must not find an earlier run's bytes there. But the program
+  // may need a file that was there before the rehearsal, which only a run without it shows.
+  void find_files_to_put_aside() {
+    put_aside_ = files_.compared_whole();
+    const auto is_older = [&](const auto& path) { return !reference_.written.made.contains(path); };
+    if (std::ranges::none_of(put_aside_, is_older)) return;
+    try {
+      const Run run = run_from_nothing({"without the files that it writes, in case it can make them"});
+      for (const auto& path : files_.changed_in(run.written))
+        if (is_older(path)) left_in_place_.insert(put_aside_.extract(path));
+    } catch (const Failure& failure) {
+      if (failure.text == kInterrupted) throw;
+      std::ranges::copy_if(put_aside_, std::inserter(left_in_place_, left_in_place_.end()), is_older);
+      std::erase_if(put_aside_, is_older);
+    }
+  }
+
+  Run run_from_nothing(const Disturbance& disturbance) {
+    FilesPutAside aside(put_aside_);
+    Run run = stage_.run(disturbance);
+    const FileResults::Paths changed = files_.changed_in(run.written);
+    for (const auto& path : put_aside_)
+      if (!changed.contains(path)) aside.drop(path);
+    return run;
   }
 
   // The pause makes the lines that show a time differ, and those are compared no further.
@@ -194,7 +221,7 @@ class Rehearsal {
   }
 
   Run run_and_compare(const Disturbance& disturbance) {
-    Run run = stage_.run(disturbance);
+    Run run = run_from_nothing(disturbance);
     if (run.has_file_in_doubt && run_with_a_doubt_.empty()) run_with_a_doubt_ = disturbance.name;
     if (const std::optional<Difference> difference = first_difference(reference_.folder, run.folder))
       throw Failure{explain(*difference, disturbance)};
@@ -224,6 +251,7 @@ class Rehearsal {
   const Plan plan_;
   Results results_{reference_, plan_};
   FileResults files_{reference_.written};
+  FileResults::Paths put_aside_, left_in_place_;
   std::vector<std::pair<Disturbance, Run>> restarted_runs_;
   const std::set<Line> first_lines_{reference_.lines.begin(), reference_.lines.end()};
   std::set<Line> free_forms_;  // of lines that show a time, or say that there has been a restart

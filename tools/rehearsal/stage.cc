@@ -78,7 +78,7 @@ Run Stage::run(const Disturbance& disturbance) {
   for (auto& [rank, transcript] : transcripts) transcript.end(run, rank);
   run.took = now() - began;
   run.has_restarted = started > options.ranks;
-  if (status == 128 + SIGINT || status == 128 + SIGTERM) throw Failure{"interrupted", status};
+  if (status == 128 + SIGINT || status == 128 + SIGTERM) throw Failure{kInterrupted, status};
   run.has_file_in_doubt = status == kFileInDoubtStatus && disturbance.kills();
   if (status != 0 && !run.has_file_in_doubt)
     throw Failure{fmt::format("the program fails when it is run {}{}", disturbance.name,

@@ -33,6 +33,8 @@ struct Run {
   Duration took{};
 };
 
+constexpr const char* kInterrupted = "interrupted";
+
 // Ends a rehearsal.
 struct Failure {
   std::string text;

@@ -31,6 +31,27 @@ Contents addition_to(const fs::path& path, uintmax_t from) {
 
 }  // namespace
 
+// A link may be the user's own making.
+FilesPutAside::FilesPutAside(const std::set<fs::path>& paths) {
+  for (const fs::path& path : paths) {
+    std::error_code error;
+    if (fs::is_symlink(path, error) || fs::hard_link_count(path, error) != 1) continue;
+    const fs::path place = path.parent_path() / (".halyard-rehearsed-" + path.filename().string());
+    if (!fs::exists(place, error)) fs::rename(path, place, error);
+    if (!fs::exists(path, error)) places_[path] = place;
+  }
+}
+
+FilesPutAside::~FilesPutAside() {
+  std::error_code ignored;
+  for (const auto& [path, place] : places_) fs::rename(place, path, ignored);
+}
+
+void FilesPutAside::drop(const fs::path& path) {
+  std::error_code ignored;
+  if (const auto entry = places_.extract(path)) fs::remove(entry.mapped(), ignored);
+}
+
 // Other programs' files may vanish meanwhile, or be closed to this user. Linked folders come last, since one may be a
 // whole file system.
 WrittenFiles::Sight WrittenFiles::look() const {
@@ -66,6 +87,7 @@ Written WrittenFiles::read() const {
       written.ignored.insert(path);
       continue;
     }
+    if (known == before_.end()) written.made.insert(path);
     written.whole[path] = {digest_of_file(path.c_str()), addition_to(path, 0).length};
     if (const uintmax_t size = known == before_.end() ? 0 : known->second.size; state.size > size)
       written.added[path] = addition_to(path, size);

@@ -17,8 +17,21 @@ using Files = std::map<std::filesystem::path, Contents>;
 struct Written {
   Files whole;
   Files added;  // beyond each file's former end
+  std::set<std::filesystem::path> made{};  // they were not there before
   std::set<std::filesystem::path> ignored{};
   bool has_seen_all = true;
+};
+
+// Takes files out of a run's way, and puts each back unless `drop` says that the run has made the same again.
+class FilesPutAside {
+ public:
+  explicit FilesPutAside(const std::set<std::filesystem::path>& paths);
+  FilesPutAside(const FilesPutAside&) = delete;
+  ~FilesPutAside();
+  void drop(const std::filesystem::path& path);
+
+ private:
+  std::map<std::filesystem::path, std::filesystem::path> places_;
 };
 
 class WrittenFiles {
