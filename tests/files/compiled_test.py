@@ -1,5 +1,6 @@
 """Output files of programs in C, C++ and Fortran, through restarts."""
 import os
+import re
 import signal
 import unittest
 
@@ -114,7 +115,8 @@ class FromFortran(Compiled):
 
     def test_none_is_named_if_each_step_writes_it_anew(self) -> None:
         status, errors = self.run_program("files_units", "anew", 5, 18, 57)
-        self.assertEqual((status, "the file" in errors), (0, False), errors)
+        # A stream is not cut, so its short records only change the start of its long ones.
+        self.assertEqual((status, set(re.findall("the file '(.*?)'", errors)) - {"bytes"}), (0, set()), errors)
 
 
 if __name__ == "__main__":

@@ -1,11 +1,11 @@
-"""Files that a library keeps for the program. Steps that add to one are named, and those that set their own part are not."""
+"""Files that a library keeps for the program. One that steps change is named, unless the program says that each sets its own part."""
 import subprocess
 import textwrap
 import unittest
 from collections.abc import Iterator
 
 from harness import Job
-from programs import FilesTest, numbers
+from programs import FilesTest
 from scripts import PYTHON
 
 TOOLS = """
@@ -32,6 +32,8 @@ def entry(step):
         file.addfile(tarfile.TarInfo(str(step)))
 """
 TWICE = "the file 'report' (may have rows or members|has the output) of the repeated steps twice|from before the restart twice"
+HELD = "the file 'report' may lack output"  # its library may keep it in a buffer
+ADD = "halyard.add_file('report')"
 
 
 class Containers(FilesTest):
@@ -76,54 +78,53 @@ class RowsAdded(Containers):
 
 
 class RowsSet(Containers):
-    def test_none_is_named(self) -> None:
-        for parts in [("sql('insert or replace into t values (?, ?)', step, time.time())",), ("sql('insert or ignore into t values (?, 1)', step)",),
-                      ("sql('insert into t values (?, 1)', step)", "sql('delete from t where step >= ?', first)"),
-                      ("hdf5(lambda file, rows: set_row(rows, step, step + 1, 12))",),
-                      ("hdf5(lambda file, rows: (set_row(rows, step, step + 1), file.attrs.create('step', step)))",)]:
-            with self.subTest(parts):
-                self.stepping(*parts)
-                self.lines(self.job("3 8 11"))
+    def test_each_is_named_until_it_is_added(self) -> None:
+        rows = "say(*sql('select count(*) from t')[0])"
+        values = "hdf5(lambda file, rows: say(int(rows[:, 0].sum())))"
+        for each_step, before, after, expected in [
+                ("sql('insert or replace into t values (?, ?)', step, time.time())", "pass", rows, "12"),
+                ("sql('insert or ignore into t values (?, 1)', step)", "pass", rows, "12"),
+                ("hdf5(lambda file, rows: set_row(rows, step, step + 1, 12))", "pass", values, "78"),
+                ("hdf5(lambda file, rows: (set_row(rows, step, step + 1), file.attrs.create('step', step)))", "pass", values, "78")]:
+            with self.subTest(each_step):
+                self.stepping(each_step, before, after)
+                self.assert_in_doubt(self.job("8"), TWICE + ".*halyard_file_add")
+                self.stepping(each_step, before, after, ADD)
+                self.assertEqual(self.lines(self.job("3 8 11")), [expected])
 
-    def test_nor_one_that_the_lost_steps_have_not_added_to(self) -> None:
+    def test_one_that_the_lost_steps_have_not_added_to_is_not(self) -> None:
         self.stepping("step % 4 or entry(step)")
         self.lines(self.job("7 11"))
 
 
 class KeptOpen(Containers):
     def test_a_mapped_array(self) -> None:
-        self.stepping("array[step] = 97 + step", "array = np.memmap('report', 'u1', 'r+' if first else 'w+', shape=12)")
+        mapping = "array = np.memmap('report', 'u1', 'r+' if first else 'w+', shape=12)"
+        self.stepping("array[step] = 97 + step", f"{mapping}; {ADD}")
         self.assert_right(self.job("3 8 11"), "abcdefghijkl")
-        self.stepping("array[step] = 97 + step", "array = np.memmap('report', 'u1', 'w+', shape=12)")
-        self.assert_in_doubt(self.job("8"), "the file 'report' was written anew")
-        self.stepping("array[step] = 97 + step", "array = np.memmap('report', 'u1', 'r+' if first else 'w+', shape=99); array[:] = 46")
-        self.assert_in_doubt(self.job("8"), "the file 'report' was written anew")
+        for before in mapping, "array = np.memmap('report', 'u1', 'w+', shape=12)", mapping + "; array[:] = 46":
+            self.stepping("array[step] = 97 + step", before)
+            self.assert_in_doubt(self.job("8"), "the file 'report'")
 
     def test_a_database_between_transactions(self) -> None:
-        count = "say(*base.execute('select count(*) from t').fetchone())"
-        for parts in [("base.execute('insert or replace into t values (?, ?)', (step, time.time()))", "base = table()"),
-                      ("base.execute('insert into t values (?, 1)', (step,))", "base = table(); base.execute('delete from t where step >= ?', (first,))")]:
-            with self.subTest(parts):
-                self.stepping(*parts, count)
-                self.assertEqual(self.lines(self.job("3 8 11")), ["12"])
+        self.stepping("base.execute('insert or replace into t values (?, ?)', (step, time.time()))", f"base = table(); {ADD}",
+                      "say(*base.execute('select count(*) from t').fetchone())")
+        self.assertEqual(self.lines(self.job("3 8 11")), ["12"])
 
     def test_one_that_gets_rows_twice_or_holds_them_back_is_named(self) -> None:
-        self.stepping("base.execute('insert into t (value) values (?)', (step,))", "base = table()")
-        self.assert_in_doubt(self.job("8"), TWICE)
-        (self.folder / "report").unlink()
-        self.assert_in_doubt(self.job("3"), TWICE)
-        self.stepping("base.execute('insert into t (value) values (?)', (step,))", "base = table(); base.execute('begin')", "base.commit()")
-        self.assert_in_doubt(self.job("8"), "the file 'report' may lack output")
-
-    def test_one_that_the_set_up_opens_is_judged_before_the_first_save_too(self) -> None:
         add = "base.execute('insert into t (value) values (?)', (step,))"
-        self.stepping(add, set_up="base = table()")
-        self.assert_in_doubt(self.job("3"), TWICE)
-        for before, set_up in ("base.execute('delete from t')", "base = table()"), ("pass", "base = table(); base.execute('delete from t')"):
-            self.stepping(add, before, set_up=set_up)
-            self.lines(self.job("3"))
+        for death, words, *parts in [("8", HELD, "base = table()"), ("3", TWICE, "base = table()"), ("3", TWICE, "pass", "pass", "base = table()"),
+                                     ("8", HELD, "base = table(); base.execute('begin')", "base.commit()")]:
+            with self.subTest(parts, death=death):
+                self.stepping(add, *parts)
+                self.assert_in_doubt(self.job(death), words)
 
-    def test_so_is_one_in_a_program_that_saves_by_hand(self) -> None:
+    def test_a_database_that_is_only_read_is_not(self) -> None:
+        self.stepping("base.execute('select * from t').fetchall()", set_up="base = table()")
+        subprocess.run([PYTHON, "-c", "import os" + TOOLS + "table()"], cwd=self.folder, check=True)
+        self.lines(self.job("3 8"))
+
+    def test_one_in_a_program_that_saves_by_hand_is_named(self) -> None:
         self.program(TOOLS + textwrap.dedent("""
             base, checkpoint = WRITES and table(), saving(interval=0)
             first = 0
@@ -133,25 +134,17 @@ class KeptOpen(Containers):
                 WRITES and base.execute('insert into t (value) values (?)', (step,)), reach(step)
                 if step % 5 == 4:
                     checkpoint.save(step + 1), checkpoint.wait()"""))
-        self.assert_in_doubt(self.job("8"), TWICE)
+        self.assert_in_doubt(self.job("8"), HELD)
 
-    def test_a_progress_file_that_each_step_writes_over(self) -> None:
+    def test_a_file_that_steps_write_over_or_that_the_work_writes_anew_is_named(self) -> None:
         each_step = "file.seek(0), print('at', step, file=file), file.truncate()"
-        self.stepping(each_step, "file = open('report', 'w')")
-        self.assert_right(self.job("3 8 11"), "at 11\n")
-        self.stepping(f"step < 4 and ({each_step})", "file = open('report', 'w')")
-        self.assert_in_doubt(self.job("8 11"), "the file 'report' was written by a saved step")
-        self.stepping("print('at', step, file=file), file.truncate()", "file = open('report', 'w')")
-        self.assert_in_doubt(self.job("8"), "the file 'report' is shorter")
-
-    def test_a_log_that_is_written_anew_up_to_the_restored_step(self) -> None:
-        anew = "file = open('report', 'w'); file.writelines(f'{each}\\n' for each in range(first))"
-        for each_step, before in ("print(step, file=file, flush=True)", anew), ("print(step, file=open('report', 'a'))", anew + "; file.close()"):
-            with self.subTest(each_step):
-                self.stepping(each_step, before)
-                self.assert_right(self.job("3 8 11"), numbers(12))
-                self.stepping(each_step, before.replace("{each}", "{0}"))
-                self.assert_in_doubt(self.job("8"), "the file 'report' (is shorter|was written anew)")
+        anew = "file = open('report', 'w'); file.writelines(f'{0}\\n' for each in range(first))"
+        for parts in [(each_step, "file = open('report', 'w')"), (f"step < 4 and ({each_step})", "file = open('report', 'w')"),
+                      ("print('at', step, file=file), file.truncate()", "file = open('report', 'w')"),
+                      ("print(step, file=file, flush=True)", anew), ("print(step, file=open('report', 'a'))", anew + "; file.close()")]:
+            with self.subTest(parts):
+                self.stepping(*parts)
+                self.assert_in_doubt(self.job("8 11"), "the file 'report' (is shorter|was written anew)")
 
 
 class WriteAheadLog(Containers):
@@ -166,26 +159,32 @@ class WriteAheadLog(Containers):
             self.stepping(*parts)
             yield self.job(deaths, PRAGMAS=f"pragma journal_mode = wal; pragma wal_autocheckpoint = {pages}")
 
-    def test_rows_that_are_set_are_right(self) -> None:
-        for parts in ("base = table()", "say(*base.execute('select count(*) from t').fetchone())"), ("pass", "say(12)", "base = table()"):
+    def test_rows_that_are_set_are_right_once_the_database_is_added(self) -> None:
+        count = "say(*base.execute('select count(*) from t').fetchone())"
+        for parts in (f"base = table(); {ADD}", count), ("pass", count, f"base = table(); {ADD}"):
             for job in self.jobs("3 8 11", self.SET, *parts):
                 self.assertEqual(self.lines(job), ["12"])
 
+    def test_a_restore_and_a_save_leave_its_lock(self) -> None:
+        is_locked = "assert f':{os.stat(\"report\").st_ino} ' in open('/proc/locks').read()"
+        for job in self.jobs("8", f"{self.SET}; {is_locked}", "pass", "pass", "base = table()"):
+            self.assert_in_doubt(job, HELD)
+            self.assertNotIn("AssertionError", self.outcome(job)[2])
+
     def test_rows_that_are_added_are_named(self) -> None:
         for death in "3", "8":
-            for job in self.jobs(death, self.ADD, "base = table()"):
-                self.assert_in_doubt(job, TWICE)
-            for job in self.jobs(death, self.ADD, "pass", "pass", "base = table()"):
-                self.assert_in_doubt(job, TWICE)
+            for parts in ("base = table()",), ("pass", "pass", "base = table()"):
+                for job in self.jobs(death, self.ADD, *parts):
+                    self.assert_in_doubt(job, "at rank 0, the file 'report(-wal)?' ")
 
     def test_so_is_an_open_transaction(self) -> None:
         for job in self.jobs("8", self.SET, "base = table(); base.execute('begin')", "base.commit()"):
-            self.assert_in_doubt(job, "the file 'report' may lack output")
+            self.assert_in_doubt(job, HELD)
 
     def test_so_is_one_that_the_set_up_clears(self) -> None:
         for clear in "held = table(); held.execute('delete from t')", "os.system('rm -f report*')":
             for job in self.jobs("8", self.SET, "base = table()", "pass", clear):
-                self.assert_in_doubt(job, "the file 'report' (was written anew|is shorter)")
+                self.assert_in_doubt(job, HELD)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Files that only their bytes give away, once a step has been repeated."""
+"""Files that steps read back, and children that cannot be watched."""
 import os
 import subprocess
 import textwrap
@@ -31,14 +31,10 @@ class Repeats(FilesTest):
     def stepping(self, each_step: str, before: str = "pass") -> None:
         (self.folder / "report").unlink(missing_ok=True)
         self.program(TOOLS + textwrap.dedent(f"""
-            def await_a_later_date():
-                began = time.time()
-                while time.clock_gettime(5) <= began:  # CLOCK_REALTIME_COARSE
-                    time.sleep(0.001)
             def work(first):
                 if WRITES: {before}
                 for step in range(first, 12):
-                    checkpoint.step(step), checkpoint.wait(), await_a_later_date()
+                    checkpoint.step(step), checkpoint.wait()
                     if WRITES: {each_step}
                     reach(step)
             checkpoint = saving()
@@ -46,7 +42,7 @@ class Repeats(FilesTest):
 
 
 class Totals(Repeats):
-    COUNTED = "the file 'report' may count the repeated steps twice"
+    COUNTED = "the file 'report' may (count|have rows or members of) the repeated steps twice.*keep what steps read back in the checkpoint"
 
     def test_one_that_steps_add_to_is_named(self) -> None:
         for death, each_step in [("3", "update(lambda total: total + 1, 0)"), ("8", "add_in_place()"),
@@ -64,13 +60,23 @@ class Totals(Repeats):
         self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
         self.assert_in_doubt(self.job(DIRECTORY="saved"), self.COUNTED)
 
-    def test_right_files_that_are_read_and_written_back_are_not(self) -> None:
+    def test_so_is_any_other_that_is_read_and_written_back(self) -> None:
         for parts in [("update(lambda old: old | {str(step): time.monotonic()}, {})",), ("update(lambda old: max(old, step), 0)",),
-                      ("update(lambda old: old | dict(step=step, at=time.monotonic()), {})",), ("update(lambda old: time.time(), 0)",),
-                      ("report.write_text(str(time.monotonic())), report.read_text()",), ("pass", "update(lambda starts: starts + 1, 0)")]:
+                      ("update(lambda old: [n + (step % 3 == at) for at, n in enumerate(old)], [0] * 999)",),
+                      ("pass", "update(lambda starts: starts + 1, 0)")]:
             with self.subTest(parts):
                 self.stepping(*parts)
-                self.lines(self.job("3 8"))
+                self.assert_in_doubt(self.job("3 8"), self.COUNTED)
+
+    def test_a_calm_run_warns_of_it(self) -> None:
+        self.stepping("update(lambda total: total + 1, 0)")
+        status, _, errors = self.outcome(self.job())
+        self.assertEqual(status, 0, errors)
+        self.assertRegex(errors, "warning: a restart could .* the file 'report'.*keep what steps read back in the checkpoint")
+
+    def test_one_that_is_read_only_after_it_is_written_is_not_named(self) -> None:
+        self.stepping("report.write_text(str(step)), report.read_text()")
+        self.assert_right(self.job("3 8"), "11")
 
     def test_nor_one_that_is_written_over_unread(self) -> None:
         self.stepping("file = os.open(report, os.O_RDWR | os.O_CREAT); os.write(file, b'%d' % (99 - step)), os.close(file)")
@@ -92,22 +98,23 @@ class StaticChildren(Repeats):
         if subprocess.run([os.environ["CC"], "-static", "-xc", "-", "-o", self.folder / "static"], input=STATIC, text=True).returncode:
             self.skipTest("this needs a static C library")
 
-    def test_a_file_that_one_appends_to_is_named(self) -> None:
-        for death, name, each_step in [("3", "report", "subprocess.run(['./static', 'a', str(step)])"),
-                                       ("8", "report", "os.system(f'./static a {step}')"),
-                                       ("8", "out/u", "os.makedirs('out', exist_ok=True), os.system(f'env ./static a {step} out/u')")]:
+    def test_one_is_named_whatever_it_writes(self) -> None:
+        for death, each_step in [("3", "subprocess.run(['./static', 'a', str(step)])"), ("8", "os.system(f'./static a {time.time()}')"),
+                                 ("8", "os.makedirs('out', exist_ok=True), os.system(f'env ./static a {step} out/u')"),
+                                 ("8", "os.waitpid(os.posix_spawn('./static', ['static', 'a', 'x'], {}), 0)")]:
             with self.subTest(each_step):
                 self.stepping(each_step)
-                self.assert_in_doubt(self.job(death), f"the file '{name}' may have output from before the restart twice")
+                self.assert_in_doubt(self.job(death), "the file './static' is a program whose files Halyard cannot watch")
 
-    def test_one_that_it_writes_whole_is_not(self) -> None:
+    def test_so_is_one_that_has_lost_the_preloaded_library(self) -> None:
+        self.stepping("os.system(f'env -u LD_PRELOAD sh -c \"echo {step} >>report\"')")
+        self.assert_in_doubt(self.job("8"), "the file 'sh' is a program whose files Halyard cannot watch")
+
+    def test_a_calm_run_only_warns_and_the_user_can_vouch_for_it(self) -> None:
         self.stepping("subprocess.run(['./static', 'w', str(step) * (step % 2 + 1), 'report'])")
-        self.assert_right(self.job("3 8 10"), "this is 1111\n")
-
-    def test_nor_are_the_files_that_the_jobs_output_goes_to(self) -> None:
-        with open(self.folder / "log", "w"):  # the program has that word, but not the other
-            self.stepping("os.system(f'./static w {step}; env -u LD_PRELOAD sh -c \"echo this is {step} | tee -a log >>job.out\"')")
-            self.lines(self.job("8"))
+        status, _, errors = self.outcome(self.job())
+        self.assertEqual((status, "the files of './static', which Halyard cannot watch" in errors), (0, True), errors)
+        self.assert_right(self.job("3 8 10", HALYARD_IGNORE_FILES="static"), "this is 1111\n")
 
 
 if __name__ == "__main__":

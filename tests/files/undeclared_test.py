@@ -11,6 +11,8 @@ from harness import enter_private_namespaces
 from programs import IN_DOUBT, FilesTest, numbers
 from scripts import PYTHON
 
+IN_PLACE = "may have rows or members of the repeated steps twice, or lack some, since it is changed in place"
+
 
 class Undeclared(FilesTest):
     def writing(self, opening: str, each_step: str = "print(step, file=file)", set_up: str = "") -> None:
@@ -35,12 +37,12 @@ class InDoubt(Undeclared):
                 ("is shorter", "early", "print(step, file=file)", "early = open(name, 'w')"),
                 ("is shorter", "open(name, 'w')"),
                 ("has the output of the repeated steps twice", "open(name, 'a' if first else 'w')"),
-                ("has the output of the repeated steps twice", "open(name, 'r+'); file.seek(0, 2)", "print(time.time(), file=file)"),
-                ("has the output of the repeated steps twice", "open(name, 'r+')", "file.seek(0, 2), print(step, file=file)"),
-                ("has had output of the saved steps overwritten", "open(name, 'r+')"),
+                (IN_PLACE, "open(name, 'r+'); file.seek(0, 2)", "print(time.time(), file=file)"),
+                (IN_PLACE, "open(name, 'r+')", "file.seek(0, 2), print(step, file=file)"),
+                (IN_PLACE, "open(name, 'r+')"),
                 ("was written anew", "early", "file.seek(step), file.write('x')", "early = open(name, 'w'); early.write('.' * 12); early.flush()"),
                 ("was written anew", "open(name, 'w'); file.write('.' * 12)", "file.seek(step), file.write('x')"),
-                ("was written anew", "open(name, 'r+'); file.write('.' * 12)", "file.seek(step), file.write('x')"),
+                (IN_PLACE, "open(name, 'r+'); file.write('.' * 12)", "file.seek(step), file.write('x')"),
                 ("may lack output", "os.open(name, os.O_WRONLY)", "os.pwrite(file, b'x', step)"),
                 ("may lack output", "__import__('gzip').open(name, 'at')")]:
             with self.subTest(parts):
@@ -92,14 +94,18 @@ class InDoubt(Undeclared):
 
 
 class NotInDoubt(Undeclared):
-    def test_each_step_writes_at_its_own_place(self) -> None:
+    def test_each_step_writes_at_its_own_place_once_the_program_says_so(self) -> None:
         for each_step, expected in ("file.write(f'{step:x}')", "0123456789ab"), ("file.write('x')", "x" * 12):
             self.writing("open(name, 'r+')", f"file.seek(step), {each_step}")
+            self.assert_in_doubt(self.job("8 11"), f"the file 'report' {IN_PLACE}.*halyard_file_add")
+            self.writing("halyard.add_file(open(name, 'r+'))", f"file.seek(step), {each_step}")
             self.assert_right(self.job("8 11"), expected)
 
-    def test_the_program_cuts_the_file_back_itself(self) -> None:
+    def test_so_it_is_if_the_program_cuts_the_file_back_itself(self) -> None:
         self.writing("open(name, 'a'); WRITES and file.truncate(2 * first)")
-        self.assert_right(self.job("3 8"), numbers(12))
+        self.assert_in_doubt(self.job("3 8"), "the file 'report'")
+        self.writing("halyard.add_file(open(name, 'a')); WRITES and first and file.truncate(2 * first)", set_up="WRITES and halyard.incarnation() == 0 and open(name, 'w')")
+        self.assert_right(self.job("7 8"), numbers(12))
 
     def test_one_that_is_appended_to_was_made_after_the_restart(self) -> None:
         self.writing("None", "step == 11 and print(step, file=globals().setdefault('kept', open(name, 'a')))")
@@ -183,9 +189,9 @@ class OpenedBySteps(Undeclared):
 
     def test_one_that_the_restart_empties_is_named(self) -> None:
         for words, *parts in [("is shorter", "step == 2 and put('x', 'a')", "put('heading', 'w')"),
-                              ("is shorter", "put('x', 'a' if globals().setdefault('begun', step) < step else 'w')"),
+                              ("was written anew", "put('x', 'a' if globals().setdefault('begun', step) < step else 'w')"),
                               ("was written anew", "put('x', 'r+', step)", "put('.' * 12, 'w')"),
-                              ("was written anew", "put('x', 'r+', step)", "put('.' * 12, 'r+')")]:
+                              (IN_PLACE, "put('x', 'r+', step)", "put('.' * 12, 'r+')")]:
             with self.subTest(parts):
                 self.stepping(*parts)
                 self.assert_in_doubt(self.job("8"), f"the file 'report' {words}")
@@ -222,15 +228,21 @@ class OpenedBySteps(Undeclared):
         self.assertEqual(self.text(), "the result\n" * 2)
         self.assert_in_doubt(self.job("end"), "the file 'report' may have output from before the restart twice")
 
-    def test_those_that_are_right_are_not(self) -> None:
-        for expected, *parts in [("x" * 12, "put('x', 'r+', step)"), ("." * 11, "put('.' * step, 'w')"), ("11\n", "os.system(f'echo {step} >report')"),
+    def test_those_that_are_made_whole_are_not(self) -> None:
+        for expected, *parts in [("." * 11, "put('.' * step, 'w')"), ("11\n", "os.system(f'echo {step} >report')"),
                                  ("head 11", "put('head ', 'w'), put(str(step), 'a')", "put('none yet', 'w')"),
-                                 ("x" * 12, "step or put('.' * 12, 'w'), put('x', 'r+', step)"),
-                                 ("x" * 12, "os.truncate(name, step), put('x', 'a')"),
                                  ("settings", "open(name, 'r+').read()", "put('settings', 'w')")]:
             with self.subTest(parts):
                 self.stepping(*parts)
                 self.assert_right(self.job("3 8 11"), expected)
+
+    def test_those_that_are_changed_in_place_are_named_until_they_are_added(self) -> None:
+        for each_step in "put('x', 'r+', step)", "step or put('.' * 12, 'w'), put('x', 'r+', step)", "os.truncate(name, step), put('x', 'a')":
+            with self.subTest(each_step):
+                self.stepping(each_step)
+                self.assert_in_doubt(self.job("3 8 11"), "the file 'report'")
+                self.stepping(each_step, "halyard.add_file(name)")
+                self.assert_right(self.job("3 8 11"), "x" * 12)
 
 
 class ClearedByAnother(FilesTest):
@@ -280,9 +292,14 @@ class ClearedByAnother(FilesTest):
                 job = self.start("-c", script, program="sh", options="--restarts 2", DEATHS="8 11")
                 self.assert_in_doubt(job, "the file 'out/[0-9]/u[0-9]?' was written by a saved step")
 
-    def test_something_unseen_may_keep_taking_them_away(self) -> None:
-        self.snapshots(after="__import__('subprocess').run(f'env -u LD_PRELOAD rm -f out/{step - 3}/u', shell=True)")
-        self.lines(self.job("8 11"))
+    def test_another_process_may_keep_taking_them_away(self) -> None:
+        self.snapshots(after="step == 7 and halyard.incarnation() == 0 and hold('moved')", writer="0")
+        job = self.job("11")
+        job.await_matches("holding", 1)
+        for step in range(4):
+            shutil.rmtree(self.folder / f"out/{step}")
+        (self.folder / "moved").touch()
+        self.lines(job)
 
     def test_steps_may_remove_their_own(self) -> None:
         self.snapshots("open('settings', 'w').close()", after="shutil.rmtree(f'out/{step - 2}', ignore_errors=True)")
@@ -300,7 +317,13 @@ class ClearedByAnother(FilesTest):
         self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
         (self.folder / "out").rename(self.folder / "kept")
         (self.folder / "out").mkdir()
-        self.lines(self.job("7", DIRECTORY="saved"))
+        status, _, errors = self.outcome(self.job(DIRECTORY="saved"))
+        self.assertEqual((status, "wrote 5 files that this one has not found, such as 'out/0/u'" in errors), (0, True), errors)
+        self.snapshots()
+        shutil.rmtree(self.folder / "saved")
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        shutil.rmtree(self.folder / "out")
+        self.lines(self.job("11", DIRECTORY="saved"))
 
 
 class PowerCut(FilesTest):
@@ -321,7 +344,7 @@ class PowerCut(FilesTest):
         self.lines(self.start(ranks=1, STEPS=7))
         disk.lose_power()
         disk.restart()
-        self.assertEqual(self.lines(self.start(ranks=1)), ["from 5"])
+        self.assertEqual(self.assert_in_doubt(self.start(ranks=1), IN_PLACE), ["from 5"])
         self.assertEqual((disk.path / "samples").read_text(), "x" * 12)
 
 

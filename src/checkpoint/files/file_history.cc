@@ -38,6 +38,7 @@ void FileHistory::begin_life(uint64_t life, bool has_gone_back, WorkStart start)
     to_look_at_.insert(name);
   }
   first_ticks_.clear();
+  first_snapshot_.clear();
 }
 
 bool FileHistory::is_in_steps(uint64_t tick) const {
@@ -109,6 +110,7 @@ void FileHistory::on_whole(const std::string& name, File& file, const FileEvent&
   const bool thins = removes && is_in_steps(event.tick) && !is_just_after_restore && file.note.tick() != 0 &&
                      file.note.tick() < event.tick && !file.note.has(WatchNote::kPrivate);
   if (file.use == File::Use::kReadBack && is_in_steps(event.tick) && !removes) warn(name, FileDoubt::kCountedAgain);
+  if (file.use != File::Use::kReadBack && file.note.update_tick == event.tick) risks_.erase(name);
   file.use = thins ? File::Use::kThinned : File::Use::kPlain;
   if (file.writable && file.writable->tick != 0) file.writable.reset();
   note_change(name, file, event.tick);
@@ -204,6 +206,8 @@ void FileHistory::look(std::span<const HeldFile> held, uint64_t tick) {
     }
     if (!file.is_restored || to_look_at_.contains(name)) file.note.stamp = found;
     if (noted_.contains(name)) refresh(name, file);
+    if (first_snapshot_.empty() && found.exists() && !open && is_in_steps(file.changed_tick) && !file.note.has(WatchNote::kPrivate))
+      first_snapshot_ = name;
     steps_thin_ |= file.use == File::Use::kThinned && !found.exists();
     // Scratch under a name of its own is of no interest once it has gone.
     if (!found.exists() && file.note.has(WatchNote::kPrivate) && !file.is_restored) {
@@ -226,6 +230,7 @@ void FileHistory::begin_steps(uint64_t loop, uint64_t tick) {
 uint64_t FileHistory::marks_of_comparison(const std::string& name, const WatchNote& note) {
   const Stamp found = file_system_.stamp_of(name);
   if (note.stamp.exists() && file_system_.is_elsewhere(note, found)) return Deeds::kUnlike | Deeds::kElsewhere;
+  if (found.exists() && note.stamp.exists() && found.length == 0 && note.stamp.length == 0) return Deeds::kAsSaved;
   if (found == note.stamp &&
       (!note.has(WatchNote::kUnsettled) || (note.digest != 0 && note.digest == file_system_.digest_of(name))))
     return Deeds::kAsSaved;
@@ -234,7 +239,7 @@ uint64_t FileHistory::marks_of_comparison(const std::string& name, const WatchNo
 }
 
 // What only the first start or step 0 has made is skipped as much as the steps are.
-void FileHistory::skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick) {
+void FileHistory::skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick, bool is_of_this_job) {
   File& file = files_[name];
   const WatchNote& note = saved.note;
   for (const auto& [era, deeds] : saved.story)
@@ -262,6 +267,18 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
   file.note.marks = own_marks | (note.marks & (WatchNote::kPrivate | WatchNote::kUnsettled));
   file.is_restored = true;
   unsettled_.erase(name);
+  if (is_of_this_job || !deeds.has(Deeds::kGone) || file_system_.stamp_of(name).exists()) return;
+  // Between two jobs, the user may well have put the output elsewhere.
+  deeds.marks &= ~uint64_t{Deeds::kGone};
+  file.note.stamp = {};
+  if (!note.has(WatchNote::kPrivate)) taken_away_.insert(name);
+}
+
+// Another process may move the snapshots away as they come, and then would not spare the first.
+void FileHistory::look_for_first_snapshot() {
+  const auto first = files_.find(first_snapshot_);
+  if (first != files_.end() && first->second.note.stamp.exists() && !steps_thin_)
+    steps_thin_ = !file_system_.stamp_of(first_snapshot_).exists();
 }
 
 void FileHistory::skip(const SavedHistory& saved, uint64_t tick, bool is_by_hand) {
@@ -273,7 +290,7 @@ void FileHistory::skip(const SavedHistory& saved, uint64_t tick, bool is_by_hand
   finds_all_noted_ &= !saved.lacks_files;
   steps_thin_ |= saved.steps_thin;
   tick_after_save_by_hand_ = is_by_hand ? tick : 0;
-  for (const auto& [name, file] : saved.files) skip_file(name, file, tick);
+  for (const auto& [name, file] : saved.files) skip_file(name, file, tick, saved.is_of_this_job);
 }
 
 // A later date on another file of its folder shows that the file system's clock has gone on. An open file that is only
@@ -298,6 +315,7 @@ void FileHistory::settle_stamps() {
 
 SavedHistory FileHistory::save(uint64_t loop, uint64_t tick) {
   settle_stamps();
+  look_for_first_snapshot();
   for (const std::string& name : std::exchange(cleared_, {}))
     if (File& file = files_.at(name); !file.note.stamp.exists()) file.story[era_].marks |= Deeds::kCleared;
   const auto first = first_ticks_.find(loop);

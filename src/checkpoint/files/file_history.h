@@ -68,6 +68,8 @@ class FileHistory {
   bool is_private(const std::string& name) const;
   // The closed files that steps have added to or changed in place since the last call, which a save is to sync.
   std::set<std::string> take_updated() { return std::exchange(updated_, {}); }
+  // Those that an earlier job has saved, and that this one has not found.
+  const std::set<std::string>& taken_away() const { return taken_away_; }
   // Files that a restart might put in doubt, as far as one rank can tell.
   FileDoubts risks() const;
   void forget_risks() { risks_.clear(); }
@@ -102,7 +104,8 @@ class FileHistory {
   void settle_writable(const std::string& name, File& file, const Stamp& found, uint64_t tick);
   void refresh(const std::string& name, File& file);
   void settle_stamps();
-  void skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick);
+  void skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick, bool is_of_this_job);
+  void look_for_first_snapshot();
   uint64_t marks_of_comparison(const std::string& name, const WatchNote& note);
   Story story_of(const std::string& name, const File& file);
   void warn(const std::string& name, FileDoubt risk);
@@ -117,7 +120,8 @@ class FileHistory {
   std::map<uint64_t, uint64_t> first_ticks_;  // of the running loops
   uint64_t first_step_tick_ = UINT64_MAX;     // of this life
   uint64_t tick_after_save_by_hand_ = 0;
-  std::set<std::string> noted_, read_, to_look_at_, updated_, cleared_;
+  std::set<std::string> noted_, read_, to_look_at_, updated_, cleared_, taken_away_;
+  std::string first_snapshot_;
   std::map<std::string, int64_t> unsettled_;  // and since when each has had its stamp
   std::map<uint64_t, uint64_t> inputs_;
   FileDoubts risks_;

@@ -25,9 +25,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "may lack output from before the checkpoint, since no save could flush it; open it with "
              "halyard_file_open, or give its flush to halyard_file_add";
     case kShorter:
-      return "is missing, or shorter than at the checkpoint, and so lacks output of the saved steps; clear old output only at step 0, and open a file that grows with halyard_file_open";
+      return "is shorter than at the checkpoint, and so lacks output of the saved steps; open it with halyard_file_open, which does not empty it";
     case kAppended:
-      return "may have the output of the repeated steps or set-up twice, since it is appended to; open it with halyard_file_open";
+      return "has the output of the repeated steps twice, since it is appended to; open it with halyard_file_open";
     case kOverwritten:
       return "has had output of the saved steps overwritten; open it with halyard_file_open";
     case kElsewhere:
@@ -55,9 +55,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "was written by a saved step, and the restart has emptied or removed it, as it may have others; clear old "
              "output only at step 0";
     case kAddedAgain:
-      return "is changed in place, and so may have the work of the repeated steps twice; if each step only sets a place of its own, declare it with halyard_file_add, and otherwise keep its data in the checkpoint";
+      return "may have rows or members of the repeated steps twice, or lack some, since it is changed in place; keep what steps read back in the checkpoint, but if each only sets a place of its own, declare it with halyard_file_add";
     case kCountedAgain:
-      return "is read back and changed, and so repeated code may have read what later steps wrote; keep what steps read back in the checkpoint, or give each version a name of its own";
+      return "may count the repeated steps twice, or have given them later steps' data, since it is read back and changed; keep what steps read back in the checkpoint, or give each version a name of its own";
     case kOpenedLate:
       return "is opened in the middle of the work that writes it, so a restart cannot tell which of its lines are "
              "there "

@@ -174,6 +174,18 @@ void FileWatch::judge(Group* world, bool is_over) {
   });
   const Circumstances circumstances{history_.circumstances().life, is_over, words.steps_thin != 0};
   for (const auto& [name, doubt] : joint_verdict(world, std::move(cases), circumstances)) doubts_.add(name, doubt);
+  if (is_over && !circumstances.steps_thin) warn_of_files_taken_away();
+}
+
+void FileWatch::warn_of_files_taken_away() {
+  std::vector<std::string> names;
+  for (const std::string& name : history_.taken_away())
+    if (!doubts_.is_excused(name) && !is_declared_(name) && !files_.stamp_of(name).exists()) names.push_back(name);
+  if (names.empty()) return;
+  std::fprintf(stderr,
+               "halyard: warning: the earlier job's saved steps wrote %zu file%s that this one has not found, such as '%s'; "
+               "unless you have put them elsewhere, start afresh\n",
+               names.size(), names.size() == 1 ? "" : "s", names.front().c_str());
 }
 
 std::string FileWatch::next_warning(std::span<const SeenFile> open) {

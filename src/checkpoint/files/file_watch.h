@@ -50,6 +50,7 @@ class FileWatch {
   bool is_private(const std::string& name) const;
   void add_mapped_files(std::vector<HeldFile>& held);
   void find_unwatched_children();
+  void warn_of_files_taken_away();
   void doubt_what_was_unwatched();
 
   Doubts& doubts_;

@@ -26,7 +26,7 @@ bool LoopFiles::names_any(const archive::NotesOfParts& saved) {
 
 void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job) {
   found_ = {.is_of_step_call = true};
-  restored_.emplace();
+  restored_ = {.is_of_this_job = is_of_this_job};
   for (const auto& [member, bytes] : saved) {
     FileNotes notes = FileNotes::decode(bytes).value_or(FileNotes());
     restored_->merge(notes.history ? SavedHistory::decode(*notes.history) : SavedHistory::of_old_notes(notes.files));

@@ -46,6 +46,7 @@ struct SavedHistory {
   WorkStart start{};
   std::map<std::string, File> files{};
   std::map<uint64_t, uint64_t> inputs{};  // the version that a calm run first reads, by a digest of the name
+  bool is_of_this_job = true;  // the restore says so
 
   // Adds another member's, after a recut.
   void merge(SavedHistory other);

@@ -44,8 +44,16 @@ class Life {
   bool is_left_wrong() const { return is_changed() && !is_right; }
   FileDoubt how_it_is_wrong() const {
     if (has(Deeds::kElsewhere)) return FileDoubt::kElsewhere;
-    if (was_emptied_before_a_skip) return is_built ? FileDoubt::kFilledAnew : FileDoubt::kCleared;
-    return has(Deeds::kAppended) ? FileDoubt::kAppended : FileDoubt::kAddedAgain;
+    if (was_emptied_before_a_skip || is_gone) return how_it_has_lost_output();
+    if (!has(Deeds::kAppended)) return FileDoubt::kAddedAgain;
+    return has(Deeds::kSkipped) ? FileDoubt::kAppended : FileDoubt::kAppendedUnnoted;
+  }
+  FileDoubt how_it_has_lost_output() const {
+    if (!is_built) return FileDoubt::kCleared;
+    return is_gone ? FileDoubt::kShorter : FileDoubt::kFilledAnew;
+  }
+  FileDoubt how_it_is_read_back() const {
+    return has(Deeds::kUpdated | Deeds::kAppended) && !has(Deeds::kReplaced) ? FileDoubt::kAddedAgain : FileDoubt::kCountedAgain;
   }
 
   uint64_t marks = 0;
@@ -66,7 +74,7 @@ class Life {
 
   void skip(const Deeds& deeds) {
     if (!deeds.has(Deeds::kSkipped)) return;
-    if (has_unproven_read) doubt = doubt.value_or(FileDoubt::kCountedAgain);
+    if (has_unproven_read) doubt = doubt.value_or(how_it_is_read_back());
     saved_length_ = deeds.saved_length;
     was_open_ = deeds.has(Deeds::kWasOpen);
     is_built = saved_length_ > 0 && (was_open_ || deeds.saved_update_tick > deeds.saved_whole_tick);
@@ -88,7 +96,7 @@ class Life {
     if (deeds.has(Deeds::kReplaced) ? is_built || is_built_anew : is_built && was_open_ && is_covered)
       doubt = doubt.value_or(FileDoubt::kFilledAnew);
     if (is_built && was_open_ && deeds.has(Deeds::kUpdated))
-      doubt = doubt.value_or(was_emptied_before_a_skip ? FileDoubt::kFilledAnew : FileDoubt::kAddedAgain);
+      doubt = doubt.value_or(was_emptied_before_a_skip ? how_it_has_lost_output() : FileDoubt::kAddedAgain);
     is_emptied_ |= deeds.has(Deeds::kReplaced | Deeds::kRemoved);
     if (!whole) return;
     is_right = true;
@@ -114,7 +122,7 @@ std::optional<FileDoubt> lasting_doubt(const Life& life, bool is_changed_later) 
   if (life.has(Deeds::kWasUnflushed) && (is_changed || life.has(Deeds::kWasWritten))) return FileDoubt::kUnflushed;
   if (life.has_unproven_read && life.has(Deeds::kElsewhere)) return FileDoubt::kElsewhere;
   if (life.doubt) return life.doubt;
-  if (life.has_unproven_read && is_changed) return FileDoubt::kCountedAgain;
+  if (life.has_unproven_read && is_changed) return life.how_it_is_read_back();
   return std::nullopt;
 }
 
@@ -161,7 +169,7 @@ std::optional<FileDoubt> verdict(const Story& story, const Circumstances& circum
   if (life.is_right) return std::nullopt;
   if (inherited) return inherited;
   if (life.is_changed()) return life.how_it_is_wrong();
-  if (life.is_gone && !circumstances.steps_thin && !life.has(Deeds::kPrivate)) return FileDoubt::kShorter;
+  if (life.is_gone && !circumstances.steps_thin && !life.has(Deeds::kPrivate)) return life.how_it_has_lost_output();
   return std::nullopt;
 }
 
