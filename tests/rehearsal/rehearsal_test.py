@@ -108,6 +108,26 @@ class Results(Test):
             (self.folder / name).symlink_to(target)
         self.expect(1, "odd step.* the file out/sum differs", RING, "no-sum", "sum-in-a-file")
 
+    def test_a_flag_that_is_left_out_and_shows_only_in_what_a_file_lacks(self) -> None:
+        (self.folder / "main.py").write_text("""if True:
+            import os, sys, numpy, halyard
+            halyard.init(resilient=True)
+            checkpoint = halyard.Checkpoint({"u": numpy.zeros(1)}, interval_steps=100)
+            def work(first):
+                is_recording = first > 3 and sys.argv[1] != "forgets"
+                traces = os.open("traces", os.O_WRONLY | os.O_CREAT * (sys.argv[1] != "needs it"))
+                halyard.add_file("traces")
+                for step in range(first, 12):
+                    checkpoint.step(step)
+                    is_recording |= step == 3
+                    is_recording and os.pwrite(traces, b"x", step)
+            checkpoint.run(work)
+            halyard.finalize()""")
+        for _ in "new", "left by the last rehearsal":
+            self.expect(1, "the file traces differs", os.environ["PYTHON"], "main.py", "forgets")
+        self.assertIn("since the program needs them to be there: traces", self.expect_a_pass(os.environ["PYTHON"], "main.py", "needs it").stderr)
+        self.assertEqual(([each.name for each in self.folder.glob(".halyard*")], (self.folder / "traces").read_bytes()), ([], b"\0" * 3 + b"x" * 9))
+
 
 class RepeatedSteps(Test):
     LONGER = "odd step.* the file traces differs: it is longer.* halyard_file_open"
