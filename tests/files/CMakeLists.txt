@@ -20,7 +20,12 @@ target_link_libraries(files_player PRIVATE halyard)
 files_tests(random_test.py RandomPrograms RandomPowerCuts)
 files_tests(undeclared_test.py InDoubt NotInDoubt OpenedBySteps ClearedByAnother PowerCut AtTheExit)
 files_tests(containers_test.py RowsAdded RowsSet KeptOpen WriteAheadLog)
-files_tests(safe_test.py Snapshots Shared CoarseDates SameNames Scratch Lost Harmless)
+files_tests(safe_test.py WholeFiles Shared CoarseDates SameNames Scratch Lost Harmless)
+foreach(bug BareCall SkipIfItExists OwnBuffer)
+  halyard_known_bug(files.${bug} SHOWS ": wrong with status 0" CONTROL calm
+                    ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_SOURCE_DIR}/tests/checkpoint:${PROJECT_BINARY_DIR}/python
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py ${bug})
+endforeach()
 files_tests(other_code_test.py OtherCode)
 files_tests(repeats_test.py Totals StaticChildren)
 set_property(TEST files.StaticChildren APPEND PROPERTY ENVIRONMENT_MODIFICATION "CC=set:${CMAKE_C_COMPILER}")

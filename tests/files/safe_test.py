@@ -29,7 +29,7 @@ class Safe(FilesTest):
         self.assertEqual((status, "the file" in errors, lines[-1:]), (0, False, expected), errors)
 
 
-class Snapshots(Safe):
+class WholeFiles(Safe):
     def test_of_each_library_that_a_later_loop_reads(self) -> None:
         for module, (write, read) in WRITERS.items():
             with self.subTest(module):

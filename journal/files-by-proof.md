@@ -1,0 +1,78 @@
+# Undeclared files pass only by proof
+
+**The problem.** [The watch](files-that-no-save-sees.md) judged a file by guesses about its bytes: totals, fills, containers, write-ahead logs, samples of its end. Model testers of 37323776 showed that they err both ways.
+Of 397 random programs that do anything to files, 63 were wrong with status 0. Of 500 that write only whole snapshots, 21 ended with 65. Each new guess had brought new cases, and to look at the bytes had [harmed right programs](bugs/the-watch-harmed-programs.md).
+
+| Option | |
+|---|---|
+| More guesses | Four rounds of that had led here. |
+| Keep each file's old bytes, and take it back | It destroys other tasks' rows in a shared table, and a mistake loses data. |
+| Name what steps append to or read back, and only warn of what they change in place | A histogram stays wrong with status 0. |
+| **Pass a file only if the log proves it right** | Chosen. Some right programs must now declare their files. |
+
+## The argument
+
+A *life* is what a job does between two restarts. It runs a calm run's code, but for the steps that each restore *skips*. It finds each file as some earlier life has left it, at an unknown later moment.
+So at each point a file is either *proven* to be what a calm run has there, or not.
+
+| | The file is proven |
+|---|---|
+| It is replaced or removed | From then on |
+| One step's writes cover it from start to end, by any ranks | From the last of them. This is how Fortran and MPI-IO write a snapshot: they empty nothing. |
+| It is appended to, or changed in place | If it was |
+| A skip passes steps that changed it | If it has the stamp that the save noted, and the digest where its date was too recent to tell |
+| Its first call finds the version that the first life found, or one that is older than the job by its own machine's clock | From then on |
+| Its first call finds it missing or empty | From the start, unless repeated code removes or empties it, since only then can lost steps have |
+
+A file is named if this life has changed it and it ends unproven, or if it was read unproven and is changed at any time. One that is only read needs no proof: lost steps do nothing that repeated ones do not.
+Three more rules cover programs whose calls are not a calm run's:
+
+- A file that saved steps built bit by bit is not cured by being replaced. `fopen(first ? "w" : "a")` with a flag that is not saved does just that.
+- A file that was open at the save may only be appended to, since the new descriptor has another place.
+- A saved file that is missing is named, unless steps remove earlier steps' files, or another process has been seen to. In a new job it draws a warning, since `mv` to an archive looks like `rm`.
+
+`verdict.cc` is that, as a pure function. `file_history.cc` turns events into its input, and makes no system call.
+
+## Several ranks
+
+One rank makes a snapshot and the others add to it, so no rank can judge alone. 0.3.0 asked whether the file's date was after the restart, which compares clocks and fails with whole seconds.
+Now what a rank has done to a file in one era is a record that can be merged. In a job that has gone back, the ranks pool the records of those files of which some rank is not sure, in a few collective calls.
+That happens at the end of an outermost loop, for what is sure already, and inside `halyard_finalize`. To pool at each save would need collective calls there, which ranks that do not keep step cannot make. So a save carries the records on.
+Calls on one machine are ordered by its steady clock. Across machines a read follows a replacement only if it did not find the version that was replaced.
+
+## The model
+
+`tests/files/model` drives the real history and verdict with every program of eight kinds of operation, with every save and kill, with fine dates and with dates that never change, and with and without an older file.
+
+| Operations | With | |
+|--:|---|---|
+| 4 | Two files | `MODEL_OPERATIONS=4`. CI runs three. |
+| 4 | Two loops; two ranks; or two kills and a save between them | Likewise, on one file and its new name |
+| 3 | Two ranks and two kills | |
+
+No wrong history is unnamed, and no right one of whole files is named. These were our wrong guesses, each of which it refuted within seconds:
+
+| Guess | Counter-example |
+|---|---|
+| Writes cover a file if their bytes add up to its length | Two ranks write the same record. Now each write adds a hash of its end and takes away that of its start, which comes out right only with no gap. |
+| A cover counts from its first write | One rank reads between two ranks' parts. |
+| A cover proves a file of the length that it found | Lost steps had removed a longer one, which the step appends to. |
+| A rank that finds a file missing need not ask the others | Another rank's lost step had removed it. |
+| A life's proofs are final | It found the file empty, saved, and only the next life showed that steps empty it. |
+| An input that is as the first life found it was so from the start | Another rank had read it before a skipped step wrote it. |
+| Only the reads after a restore need be saved | A life that begins afresh has steps too. |
+| A rename that fails changes nothing | A lost life had read a stale file, and so renamed one that a calm run lacks. |
+
+The last shows the argument's premise: which calls a step makes must not depend on stale data that a life read and never saved.
+
+## What cannot be seen
+
+**Calls that bypass the watch.** A program that appends by a bare system call and one that does not make the same watched calls. The kernel's counts do not tell them apart: `wchar` counts pipes, sockets' `write` and the library's own threads, and `write_bytes` misses a page that is dirty already, and all of tmpfs.
+`seccomp` and `ptrace` [cost too much](files-that-no-save-sees.md#learning-of-each-opening). The same holds for another process that is no watched child, and for `stat`: "skip it if it exists" makes no call on a file that a kill has torn, just as a program that has no use for that file.
+Where the watch knows that it is blind, that is a doubt: a child that it could not enter, a full log, and an import that two other tools have taken.
+
+**A buffer of the program's own.** It is ordinary memory, like an array that was left out of the checkpoint. Nothing ties it to the file until it is written.
+
+## What it costs
+
+COSTS
