@@ -207,7 +207,7 @@ void Process::leave() {
       !error)
     error = own;
   try {
-    checkpoints_.moves.while_finalizing(agent_, [&] { 
+    checkpoints_.moves.while_finalizing(agent_, [&] {
       finalize_barrier(groups_, [&](Group* world) { checkpoint::OutputFiles::of_process().judge(agent_, world); });
     });
   } catch (...) {

@@ -13,7 +13,10 @@ namespace {
 class FinalizeBarrier {
  public:
   FinalizeBarrier(const Groups& groups, FunctionRef<void(Group*)> once_all_are_in)
-      : agent_(groups.agent()), world_(groups.world()), lists_(groups.member_lists()), once_all_are_in_(once_all_are_in) {}
+      : agent_(groups.agent()),
+        world_(groups.world()),
+        lists_(groups.member_lists()),
+        once_all_are_in_(once_all_are_in) {}
 
   void run();
 

@@ -8,6 +8,7 @@ namespace halyard {
 // Completes this process's writes, waits until every rank has done the same, and leaves the job. If a rank has failed
 // it throws, once the members of the groups that have lost nobody have finished too.
 // `once_all_are_in` comes before any rank can leave. It gets the world for collective calls, or null if that is broken.
-void finalize_barrier(Groups& groups, FunctionRef<void(Group*)> once_all_are_in = [](Group*) {});
+void finalize_barrier(
+    Groups& groups, FunctionRef<void(Group*)> once_all_are_in = [](Group*) {});
 
 }  // namespace halyard

@@ -47,8 +47,8 @@ void log_inherited_files() {
     const int flags = static_cast<int>(syscall(SYS_fcntl, descriptor, F_GETFL));
     if (flags < 0 || (flags & O_PATH) != 0) continue;
     struct stat facts {};
-    const bool is_emptied = (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY && facts_of_descriptor(descriptor, &facts) &&
-                            facts.st_size == 0;
+    const bool is_emptied =
+        (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY && facts_of_descriptor(descriptor, &facts) && facts.st_size == 0;
     Opening(AT_FDCWD, nullptr, flags | (is_emptied ? O_TRUNC : 0)).log_untracked(descriptor);
   }
 }

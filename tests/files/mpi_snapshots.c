@@ -1,5 +1,5 @@
-/* Each step writes a snapshot with MPI-IO, which empties no file, and then the ranks read it back. The last rank dies twice:
- * after a whole snapshot, and in the middle of one. The argument begins their names. */
+/* Each step writes a snapshot with MPI-IO, which empties no file, and then the ranks read it back. The last rank dies
+ * twice: after a whole snapshot, and in the middle of one. The argument begins their names. */
 #include <halyard.h>
 #include <mpi.h>
 #include <signal.h>

@@ -104,20 +104,17 @@ class CoarseDates(Shared):
 class SameNames(Safe):
     """Each shot's backward loop reads the snapshots that its forward loop has written."""
 
-    def shots(self, interval: int) -> None:
-        self.program(f"""
+    def test_they_are_safe_if_each_shot_is_saved(self) -> None:
+        self.program("""
             def one_shot(shot):
                 def forward(step):
-                    WRITES and print(shot, step, file=open(f"u-{{step}}", "w"))
-                    reach(f"{{shot}}-{{step}}")
+                    WRITES and print(shot, step, file=open(f"u-{step}", "w"))
+                    reach(f"{shot}-{step}")
                 def backward(step):
-                    open(f"u-{{11 - step}}").read(), reach(f"{{shot}}-back-{{step}}")
-                with saving("forward") as first, saving("backward") as second:
-                    loop(first, forward), loop(second, backward)
-            loop(saving("shots", {interval}), one_shot, 3)""")
-
-    def test_they_are_safe_if_each_shot_is_saved(self) -> None:
-        self.shots(1)
+                    open(f"u-{11 - step}").read(), reach(f"{shot}-back-{step}")
+                first, second = saving("forward"), saving("backward")
+                loop(first, forward), loop(second, backward), first.close(), second.close()
+            loop(saving("shots", 1), one_shot, 3)""")
         status, _, errors = self.outcome(self.job("0-8 1-back-7 2-7"))
         self.assertEqual((status, "at rank" in errors), (0, False), errors)
 
@@ -196,8 +193,7 @@ class Lost(FilesTest):
         self.program("""
             def one_shot(shot):
                 WRITES and print(shot, file=open("report", "a"))
-                with saving("time") as inner:
-                    loop(inner, lambda step: reach(f"{shot}-{step}"))
+                loop(inner := saving("time"), lambda step: reach(f"{shot}-{step}")), inner.close()
             loop(saving("shots", 1), one_shot, 3)""")
         self.assert_in_doubt(self.job("2-8"), "the file 'report' has the output of the repeated steps twice")
 

@@ -42,7 +42,7 @@ class InDoubt(Undeclared):
                 (IN_PLACE, "open(name, 'r+')"),
                 ("was written anew", "early", "file.seek(step), file.write('x')", "early = open(name, 'w'); early.write('.' * 12); early.flush()"),
                 ("was written anew", "open(name, 'w'); file.write('.' * 12)", "file.seek(step), file.write('x')"),
-                (IN_PLACE, "open(name, 'r+'); file.write('.' * 12)", "file.seek(step), file.write('x')"),
+                ("was written anew", "open(name, 'r+'); file.write('.' * 12)", "file.seek(step), file.write('x')"),
                 ("may lack output", "os.open(name, os.O_WRONLY)", "os.pwrite(file, b'x', step)"),
                 ("may lack output", "__import__('gzip').open(name, 'at')")]:
             with self.subTest(parts):
@@ -69,7 +69,7 @@ class InDoubt(Undeclared):
         opening = "ctypes.c_void_p(c.popen(b'cat >' + name.encode(), b'w'))"
         self.writing(opening, "c.fputs(b'x', file)", set_up)
         self.assert_in_doubt(self.job("8"), "a pipe from popen may be lost")
-        self.lines(self.job("8", HALYARD_IGNORE_FILES="/dev/popen"))
+        self.lines(self.job("8", HALYARD_IGNORE_FILES="/dev/popen,report"))
         self.writing(opening, "step == 11 and c.fputs(b'x', file)", set_up)
         self.lines(self.job("8"))
 

@@ -125,7 +125,7 @@ class Results(Test):
             halyard.finalize()""")
         for _ in "new", "left by the last rehearsal":
             self.expect(1, "the file traces differs", os.environ["PYTHON"], "main.py", "forgets")
-        self.assertIn("since the program needs them to be there: traces", self.expect_a_pass(os.environ["PYTHON"], "main.py", "needs it").stderr)
+        self.assertIn("since the program needs them to be there: traces", self.expect(0, "passed", os.environ["PYTHON"], "main.py", "needs it").stderr)
         self.assertEqual(([each.name for each in self.folder.glob(".halyard*")], (self.folder / "traces").read_bytes()), ([], b"\0" * 3 + b"x" * 9))
 
 

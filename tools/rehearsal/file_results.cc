@@ -103,7 +103,8 @@ void FileResults::report(const Paths& left_in_place) const {
       those_of(others, [&](const Path& path) { return added_.contains(path); }));
   say("not compared, since they differ with no restart too",
       those_of(others, [&](const Path& path) { return !added_.contains(path); }));
-  say("compared, but with an earlier run's bytes wherever a run writes none, since the program needs them to be there", left_in_place);
+  say("compared, but with an earlier run's bytes wherever a run writes none, since the program needs them to be there",
+      left_in_place);
   say("not compared, since HALYARD_IGNORE_FILES names them", undisturbed_.ignored);
   if (!undisturbed_.has_seen_all)
     fmt::print(stderr, "halyard: rehearsal: not compared: any file beyond the working directory's nearest {}\n",

@@ -16,7 +16,7 @@ using Files = std::map<std::filesystem::path, Contents>;
 
 struct Written {
   Files whole;
-  Files added;  // beyond each file's former end
+  Files added;                             // beyond each file's former end
   std::set<std::filesystem::path> made{};  // they were not there before
   std::set<std::filesystem::path> ignored{};
   bool has_seen_all = true;

@@ -42,7 +42,9 @@ void see_files_of(pid_t process, std::span<const Output> own, int64_t since, std
     const int flags = flags_of(process, descriptor);
     std::error_code closed;
     const std::string path = std::filesystem::read_symlink(link, closed);
-    if ((flags & O_ACCMODE) == O_RDONLY || is_own_file(flags) || closed || is_no_output(path) || may_be_shared_memory(path)) continue;
+    if ((flags & O_ACCMODE) == O_RDONLY || is_own_file(flags) || closed || is_no_output(path) ||
+        may_be_shared_memory(path))
+      continue;
     if (std::optional<SeenFile> file = see_closed_file(name_of_resolved_file(path))) {
       file->note.kind = FileNote::Kind::kUnflushed;
       files.push_back(std::move(*file));

@@ -19,15 +19,17 @@
     after_writing(file, real(file, data, bytes, at), at))                                                            \
   X(ssize_t, pwritev##WIDTH, (int file, const iovec* parts, int count, off_t at),                                    \
     after_writing(file, real(file, parts, count, at), at))
-#define HALYARD_DESCRIPTOR_CALLS(X)                                                                                   \
-  HALYARD_DESCRIPTOR_CALLS_OF(X, )                                                                                    \
-  HALYARD_DESCRIPTOR_CALLS_OF(X, 64)                                                                                  \
-  X(ssize_t, read, (int file, void* data, size_t bytes), real(for_reading(file), data, bytes))                        \
-  X(ssize_t, __read_chk, (int file, void* data, size_t bytes, size_t room), real(for_reading(file), data, bytes, room)) \
-  X(ssize_t, readv, (int file, const iovec* parts, int count), real(for_reading(file), parts, count))                 \
-  X(ssize_t, write, (int file, const void* data, size_t bytes), after_writing(file, real(file, data, bytes), -1))     \
-  X(ssize_t, writev, (int file, const iovec* parts, int count), after_writing(file, real(file, parts, count), -1))    \
-  X(FILE*, fdopen, (int file, const char* mode), real(*mode == 'r' || mode[1] == '+' ? for_reading(file) : file, mode)) \
+#define HALYARD_DESCRIPTOR_CALLS(X)                                                                                \
+  HALYARD_DESCRIPTOR_CALLS_OF(X, )                                                                                 \
+  HALYARD_DESCRIPTOR_CALLS_OF(X, 64)                                                                               \
+  X(ssize_t, read, (int file, void* data, size_t bytes), real(for_reading(file), data, bytes))                     \
+  X(ssize_t, __read_chk, (int file, void* data, size_t bytes, size_t room),                                        \
+    real(for_reading(file), data, bytes, room))                                                                    \
+  X(ssize_t, readv, (int file, const iovec* parts, int count), real(for_reading(file), parts, count))              \
+  X(ssize_t, write, (int file, const void* data, size_t bytes), after_writing(file, real(file, data, bytes), -1))  \
+  X(ssize_t, writev, (int file, const iovec* parts, int count), after_writing(file, real(file, parts, count), -1)) \
+  X(FILE*, fdopen, (int file, const char* mode),                                                                   \
+    real(*mode == 'r' || mode[1] == '+' ? for_reading(file) : file, mode))                                         \
   X(int, close, (int file), real(for_closing(file)))
 
 namespace halyard::checkpoint {

@@ -11,26 +11,27 @@
 #include "checkpoint/files/open_calls.h"
 
 // The rows are as in HALYARD_OPEN_CALLS. `for_child` runs its last argument on the environment that the child gets.
-#define HALYARD_EXEC_CALLS(X)                                                                                       \
-  X(int, execve, (const char* path, char* const* words, char* const* given),                                        \
-    executing(path, [&] { return for_child(is_narrow(path), given, [&](auto all) { return real(path, words, all); }); })) \
-  X(int, execv, (const char* path, char* const* words), executing(path, [&] {                                       \
-      return is_narrow(path) ? for_child(true, environ, [&](auto all) { return execute(path, words, all); })        \
-                             : real(path, words);                                                                   \
-    }))                                                                                                             \
-  X(int, execvp, (const char* name, char* const* words), executing(name, [&] {                                      \
+#define HALYARD_EXEC_CALLS(X)                                                                                        \
+  X(int, execve, (const char* path, char* const* words, char* const* given), executing(path, [&] {                   \
+      return for_child(is_narrow(path), given, [&](auto all) { return real(path, words, all); });                    \
+    }))                                                                                                              \
+  X(int, execv, (const char* path, char* const* words), executing(path, [&] {                                        \
+      return is_narrow(path) ? for_child(true, environ, [&](auto all) { return execute(path, words, all); })         \
+                             : real(path, words);                                                                    \
+    }))                                                                                                              \
+  X(int, execvp, (const char* name, char* const* words), executing(name, [&] {                                       \
       return is_narrow_command(name) ? for_child(true, environ, [&](auto all) { return execvpe(name, words, all); }) \
-                                     : real(name, words);                                                           \
-    }))                                                                                                             \
-  X(int, system, (const char* command), real(for_shell(command)))                                                   \
-  X(FILE*, popen, (const char* command, const char* mode), real(for_shell(command), mode))                          \
-  HALYARD_SPAWN_CALL(X, posix_spawn, is_narrow)                                                                     \
+                                     : real(name, words);                                                            \
+    }))                                                                                                              \
+  X(int, system, (const char* command), real(for_shell(command)))                                                    \
+  X(FILE*, popen, (const char* command, const char* mode), real(for_shell(command), mode))                           \
+  HALYARD_SPAWN_CALL(X, posix_spawn, is_narrow)                                                                      \
   HALYARD_SPAWN_CALL(X, posix_spawnp, is_narrow_command)
-#define HALYARD_SPAWN_CALL(X, name, test)                                                                      \
-  X(int, name,                                                                                                 \
-    (pid_t * child, const char* path, const posix_spawn_file_actions_t* actions, const posix_spawnattr_t* how, \
-     char* const* words, char* const* given),                                                                  \
-    spawning(path, child, [&](pid_t* own) {                                                                    \
+#define HALYARD_SPAWN_CALL(X, name, test)                                                                       \
+  X(int, name,                                                                                                  \
+    (pid_t * child, const char* path, const posix_spawn_file_actions_t* actions, const posix_spawnattr_t* how,  \
+     char* const* words, char* const* given),                                                                   \
+    spawning(path, child, [&](pid_t* own) {                                                                     \
       return for_child(test(path), given, [&](auto all) { return real(own, path, actions, how, words, all); }); \
     }))
 

@@ -72,7 +72,7 @@ struct FileEvent {
   uint16_t flags = 0;
   int32_t process = 0;
   uint64_t device = 0;
-  Stamp found{};  // before the change
+  Stamp found{};      // before the change
   uint64_t tick = 0;  // see OpenLog
   int64_t time = 0;   // by this machine's steady clock, in nanoseconds
   Extent extent{};

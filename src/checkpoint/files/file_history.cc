@@ -16,7 +16,8 @@ std::string_view folder_in(std::string_view name) { return name.substr(0, name.r
 
 }  // namespace
 
-// A process that rejoins goes back over its own output too. What its set-up has made and holds open, no other will make.
+// A process that rejoins goes back over its own output too. What its set-up has made and holds open, no other will
+// make.
 void FileHistory::begin_life(uint64_t life, bool has_gone_back, WorkStart start) {
   has_gone_back_ = has_gone_back;
   era_ = {life, 0};
@@ -54,7 +55,8 @@ FileHistory::File& FileHistory::touch(const std::string& name, const FileEvent& 
     file.first_era = era_.number;
     const bool may_be_input = event.found.length > 0 && (event.how == How::kRead || event.how == How::kWritable);
     if (may_be_input && !has_gone_back_ && inputs_.size() < kMostNotedFiles &&
-        (!event.found.has_whole_seconds() || file_system_.is_settled(name, event.found, event.time, file_system_.steady_time())))
+        (!event.found.has_whole_seconds() ||
+         file_system_.is_settled(name, event.found, event.time, file_system_.steady_time())))
       inputs_.emplace(key_of_name(name), version_of(event.found));
   }
   return file;
@@ -83,10 +85,12 @@ void FileHistory::on_event(const std::string& name, const FileEvent& event) {
     default:
       if (appends) file.story[era_].marks |= Deeds::kOpenedToAppend;
       const bool is_surely_seen = appends || (event.flags & FileEvent::kIsTracked) != 0;
-      if (!is_surely_seen && event.found.has_whole_seconds() && !file_system_.is_settled(name, event.found, event.time, event.time))
+      if (!is_surely_seen && event.found.has_whole_seconds() &&
+          !file_system_.is_settled(name, event.found, event.time, event.time))
         return on_update(name, file, event.tick, false, event.found.length);
       if (!file.writable || file.writable->tick != 0)
-        file.writable = {.stamp = event.found, .tick = event.tick, .appends = appends, .is_surely_seen = is_surely_seen};
+        file.writable = {
+            .stamp = event.found, .tick = event.tick, .appends = appends, .is_surely_seen = is_surely_seen};
       to_look_at_.insert(name);
   }
 }
@@ -122,7 +126,8 @@ void FileHistory::on_update(const std::string& name, File& file, uint64_t tick, 
   Deeds& deeds = file.story[era_];
   deeds.marks |= appends ? Deeds::kAppended : Deeds::kUpdated;
   const bool goes_on = file.note.tick() != 0 && file.note.tick() < tick && is_in_steps(tick);
-  const bool is_first_line = file.note.tick() == 0 && (length == 0 || file_system_.is_older_than(name, file.first_found, start_));
+  const bool is_first_line =
+      file.note.tick() == 0 && (length == 0 || file_system_.is_older_than(name, file.first_found, start_));
   if (appends && (is_first_line || (goes_on && (length > file.length_at_append || file.note.whole_tick != 0))))
     warn(name, FileDoubt::kAppended);
   if (!appends && goes_on)
@@ -173,7 +178,8 @@ void FileHistory::settle_writable(const std::string& name, File& file, const Sta
   file.writable->stamp = found;
   if (before.tick != 0) file.writable.reset();
   // A new link or mode changes only the ctime.
-  if (found.length != before.stamp.length || found.written_at != before.stamp.written_at || found.inode != before.stamp.inode)
+  if (found.length != before.stamp.length || found.written_at != before.stamp.written_at ||
+      found.inode != before.stamp.inode)
     on_update(name, file, before.tick != 0 ? before.tick : tick, before.appends, before.stamp.length);
 }
 
@@ -206,7 +212,8 @@ void FileHistory::look(std::span<const HeldFile> held, uint64_t tick) {
     }
     if (!file.is_restored || to_look_at_.contains(name)) file.note.stamp = found;
     if (noted_.contains(name)) refresh(name, file);
-    if (first_snapshot_.empty() && found.exists() && !open && is_in_steps(file.changed_tick) && !file.note.has(WatchNote::kPrivate))
+    if (first_snapshot_.empty() && found.exists() && !open && is_in_steps(file.changed_tick) &&
+        !file.note.has(WatchNote::kPrivate))
       first_snapshot_ = name;
     steps_thin_ |= file.use == File::Use::kThinned && !found.exists();
     // Scratch under a name of its own is of no interest once it has gone.
@@ -239,7 +246,8 @@ uint64_t FileHistory::marks_of_comparison(const std::string& name, const WatchNo
 }
 
 // What only the first start or step 0 has made is skipped as much as the steps are.
-void FileHistory::skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick, bool is_of_this_job) {
+void FileHistory::skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick,
+                            bool is_of_this_job) {
   File& file = files_[name];
   const WatchNote& note = saved.note;
   for (const auto& [era, deeds] : saved.story)
@@ -250,7 +258,8 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
   if (note.has(WatchNote::kUnflushed))
     marks |= Deeds::kWasUnflushed | (note.tick() != 0 ? uint64_t{Deeds::kWasWritten} : 0);
   if (note.has(WatchNote::kPrivate)) marks |= Deeds::kPrivate;
-  const bool is_skipped = note.has(WatchNote::kChangedInLoop) || (note.tick() != 0 && !file.first_call && !file.is_restored);
+  const bool is_skipped =
+      note.has(WatchNote::kChangedInLoop) || (note.tick() != 0 && !file.first_call && !file.is_restored);
   if (marks == 0 && !is_skipped) return;
   Deeds& deeds = file.story[era_];
   deeds.marks = marks;
@@ -306,7 +315,8 @@ void FileHistory::settle_stamps() {
     File& file = files_.at(name);
     const Stamp& stamp = file.note.stamp;
     const bool is_settled = !stamp.exists() || stamp.changed_at < latest.at(folder_in(name)) ||
-                            (file.writable && file.writable->appends) || file_system_.is_settled(name, stamp, seen_at, file_system_.steady_time());
+                            (file.writable && file.writable->appends) ||
+                            file_system_.is_settled(name, stamp, seen_at, file_system_.steady_time());
     if (is_settled) file.note.marks &= ~uint64_t{WatchNote::kUnsettled};
     if (!is_settled && !file.writable && file.note.digest == 0) file.note.digest = file_system_.digest_of(name);
     return is_settled;
@@ -319,7 +329,8 @@ SavedHistory FileHistory::save(uint64_t loop, uint64_t tick) {
   for (const std::string& name : std::exchange(cleared_, {}))
     if (File& file = files_.at(name); !file.note.stamp.exists()) file.story[era_].marks |= Deeds::kCleared;
   const auto first = first_ticks_.find(loop);
-  SavedHistory saved{.tick = tick, .lacks_files = lacks_files_, .steps_thin = steps_thin_, .start = start_, .inputs = inputs_};
+  SavedHistory saved{
+      .tick = tick, .lacks_files = lacks_files_, .steps_thin = steps_thin_, .start = start_, .inputs = inputs_};
   const auto add = [&](const std::string& name) {
     const File& file = files_.at(name);
     SavedHistory::File own{file.note, has_gone_back_ ? story_of(name, file) : Story()};
@@ -339,7 +350,8 @@ Story FileHistory::story_of(const std::string& name, const File& file) {
   uint64_t marks = file.note.has(WatchNote::kLeftOut) ? uint64_t{Deeds::kExempt} : 0;
   if (file.first_call == How::kRead || file.first_call == How::kWritable) {
     const Stamp& found = file.first_found;
-    if (const auto input = inputs_.find(key_of_name(name)); input != inputs_.end() && input->second == version_of(found))
+    if (const auto input = inputs_.find(key_of_name(name));
+        input != inputs_.end() && input->second == version_of(found))
       story[{era_.life, file.first_era}].marks |= Deeds::kUntouched;
     else if (found.exists() && file_system_.is_older_than(name, found, start_))
       marks |= Deeds::kUntouched;

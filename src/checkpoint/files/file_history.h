@@ -1,5 +1,5 @@
-// What one rank knows of the undeclared files. Events, looks and restores go in, and notes and stories come out. It makes
-// no system call, so that a model can drive it.
+// What one rank knows of the undeclared files. Events, looks and restores go in, and notes and stories come out. It
+// makes no system call, so that a model can drive it.
 #pragma once
 
 #include <set>

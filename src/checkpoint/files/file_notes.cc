@@ -25,7 +25,8 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "may lack output from before the checkpoint, since no save could flush it; open it with "
              "halyard_file_open, or give its flush to halyard_file_add";
     case kShorter:
-      return "is shorter than at the checkpoint, and so lacks output of the saved steps; open it with halyard_file_open, which does not empty it";
+      return "is shorter than at the checkpoint, and so lacks output of the saved steps; open it with "
+             "halyard_file_open, which does not empty it";
     case kAppended:
       return "has the output of the repeated steps twice, since it is appended to; open it with halyard_file_open";
     case kOverwritten:
@@ -47,7 +48,8 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kAppendedUnnoted:
       return "may have output from before the restart twice, since it is appended to; open it with halyard_file_open";
     case kFilledAnew:
-      return "was written anew at the restart, and so lacks output of the saved steps; open it with halyard_file_open, or create it only at step 0 and declare it with halyard_file_add";
+      return "was written anew at the restart, and so lacks output of the saved steps; open it with halyard_file_open, "
+             "or create it only at step 0 and declare it with halyard_file_add";
     case kReadTooSoon:
       return "was read while it still had an earlier run's bytes, so what came of that may be wrong; have its writer "
              "close it first, and use a plain open for a file that no step writes";
@@ -55,9 +57,12 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "was written by a saved step, and the restart has emptied or removed it, as it may have others; clear old "
              "output only at step 0";
     case kAddedAgain:
-      return "may have rows or members of the repeated steps twice, or lack some, since it is changed in place; keep what steps read back in the checkpoint, but if each only sets a place of its own, declare it with halyard_file_add";
+      return "may have rows or members of the repeated steps twice, or lack some, since it is changed in place; keep "
+             "what steps read back in the checkpoint, but if each only sets a place of its own, declare it with "
+             "halyard_file_add";
     case kCountedAgain:
-      return "may count the repeated steps twice, or have given them later steps' data, since it is read back and changed; keep what steps read back in the checkpoint, or give each version a name of its own";
+      return "may count the repeated steps twice, or have given them later steps' data, since it is read back and "
+             "changed; keep what steps read back in the checkpoint, or give each version a name of its own";
     case kOpenedLate:
       return "is opened in the middle of the work that writes it, so a restart cannot tell which of its lines are "
              "there "
@@ -102,22 +107,25 @@ std::string describe_doubt(const std::string& name, FileDoubt doubt) {
     return "what has gone through a pipe from popen may be lost, or be there twice; write that file yourself, and open "
            "it with halyard_file_open";
   if (name == kNameOfUnwatchedFiles)
-    return "Halyard may have missed files that repeated code has changed, since too many were opened between two steps, "
+    return "Halyard may have missed files that repeated code has changed, since too many were opened between two "
+           "steps, "
            "or two other tools watch those calls; open fewer, or leave a tool out";
   return fmt::format("the file '{}' {}", name, what_and_cure(doubt));
 }
 
 std::string describe_risk(const std::string& name, FileDoubt doubt) {
   const std::string cause = describe_doubt(name, doubt);
-  const std::string harm = name == kNameOfPipesToChildren    ? "spoil what goes through a pipe from popen"
-                           : name == kNameOfUnwatchedFiles   ? "spoil files that Halyard has missed"
-                           : doubt == FileDoubt::kUnwatched  ? "spoil the files of '" + name + "', which Halyard cannot watch"
-                           : doubt == FileDoubt::kUnflushed  ? "lose output of the file '" + name + '\''
-                           : doubt == FileDoubt::kAppended   ? "repeat output of the file '" + name + '\''
-                           : doubt == FileDoubt::kAddedAgain ? "repeat the changes in the file '" + name + '\''
-                                                             : "have steps read later steps' data in the file '" + name + '\'';
-  return fmt::format("a restart could {}, and the job would then end with status {}; {}, or set HALYARD_IGNORE_FILES={}",
-                     harm, kFileInDoubtStatus, cause.substr(cause.rfind("; ") + 2), name);
+  const std::string harm =
+      name == kNameOfPipesToChildren    ? "spoil what goes through a pipe from popen"
+      : name == kNameOfUnwatchedFiles   ? "spoil files that Halyard has missed"
+      : doubt == FileDoubt::kUnwatched  ? "spoil the files of '" + name + "', which Halyard cannot watch"
+      : doubt == FileDoubt::kUnflushed  ? "lose output of the file '" + name + '\''
+      : doubt == FileDoubt::kAppended   ? "repeat output of the file '" + name + '\''
+      : doubt == FileDoubt::kAddedAgain ? "repeat the changes in the file '" + name + '\''
+                                        : "have steps read later steps' data in the file '" + name + '\'';
+  return fmt::format(
+      "a restart could {}, and the job would then end with status {}; {}, or set HALYARD_IGNORE_FILES={}", harm,
+      kFileInDoubtStatus, cause.substr(cause.rfind("; ") + 2), name);
 }
 
 Bytes FileNotes::encode() const {

@@ -102,13 +102,15 @@ void FileWatch::add_mapped_files(std::vector<HeldFile>& held) {
   const std::set<std::string> before = std::exchange(mapped_, {});
   std::ifstream lines("/proc/thread-self/maps");
   for (std::string line; std::getline(lines, line);)
-    if (const size_t at = line.find('/'); at != line.npos && line.find(" rw-s ") < at && before.contains(line.substr(at)))
+    if (const size_t at = line.find('/');
+        at != line.npos && line.find(" rw-s ") < at && before.contains(line.substr(at)))
       mapped_.insert(line.substr(at));
   for (const std::string& path : mapped_) {
     const std::string name = name_of_resolved_file(path);
     const Stamp stamp = files_.stamp_of(name);
     history_.on_event(name, {.how = FileEvent::How::kMapped, .found = stamp, .tick = present_tick()});
-    if (const auto open = std::ranges::find(held, name, &HeldFile::name); open == held.end()) held.push_back({name, stamp});
+    if (const auto open = std::ranges::find(held, name, &HeldFile::name); open == held.end())
+      held.push_back({name, stamp});
   }
 }
 
@@ -169,7 +171,8 @@ void FileWatch::judge(Group* world, bool is_over) {
   if (!has_gone_back()) look({});
   std::vector<FileCase> cases;
   history_.for_each_story([&](const std::string& name, Story story) {
-    if (doubts_.is_ignored(name) || is_declared_(name) || history_.is_left_out(database_of(name))) story[{history_.circumstances().life}].marks |= Deeds::kExempt;
+    if (doubts_.is_ignored(name) || is_declared_(name) || history_.is_left_out(database_of(name)))
+      story[{history_.circumstances().life}].marks |= Deeds::kExempt;
     cases.push_back({name, std::move(story)});
   });
   const Circumstances circumstances{history_.circumstances().life, is_over, words.steps_thin != 0};
@@ -182,10 +185,11 @@ void FileWatch::warn_of_files_taken_away() {
   for (const std::string& name : history_.taken_away())
     if (!doubts_.is_excused(name) && !is_declared_(name) && !files_.stamp_of(name).exists()) names.push_back(name);
   if (names.empty()) return;
-  std::fprintf(stderr,
-               "halyard: warning: the earlier job's saved steps wrote %zu file%s that this one has not found, such as '%s'; "
-               "unless you have put them elsewhere, start afresh\n",
-               names.size(), names.size() == 1 ? "" : "s", names.front().c_str());
+  std::fprintf(
+      stderr,
+      "halyard: warning: the earlier job's saved steps wrote %zu file%s that this one has not found, such as '%s'; "
+      "unless you have put them elsewhere, start afresh\n",
+      names.size(), names.size() == 1 ? "" : "s", names.front().c_str());
 }
 
 std::string FileWatch::next_warning(std::span<const SeenFile> open) {

@@ -277,7 +277,9 @@ std::vector<Output> flush_output() {
 }
 
 bool is_open_here(const struct stat& facts) {
-  const auto leads_there = [&](int descriptor) { return file_behind(descriptor) == std::pair(facts.st_dev, facts.st_ino); };
+  const auto leads_there = [&](int descriptor) {
+    return file_behind(descriptor) == std::pair(facts.st_dev, facts.st_ino);
+  };
   return std::ranges::any_of(open_descriptors(), leads_there);
 }
 

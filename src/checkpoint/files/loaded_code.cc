@@ -90,7 +90,8 @@ bool has_in_segment(const dl_phdr_info& object, uintptr_t address, uint32_t type
 
 // The loader has closed those pages whose last byte is in the segment for that.
 void set_slot(const dl_phdr_info& object, void** slot, void* function) {
-  const uintptr_t page_bytes = getauxval(AT_PAGESZ), first = reinterpret_cast<uintptr_t>(slot) / page_bytes * page_bytes;
+  const uintptr_t page_bytes = getauxval(AT_PAGESZ),
+                  first = reinterpret_cast<uintptr_t>(slot) / page_bytes * page_bytes;
   void* const page = reinterpret_cast<void*>(first);  // NOLINT(performance-no-int-to-ptr)
   const bool is_closed = has_in_segment(object, first + page_bytes - 1, PT_GNU_RELRO);
   if (is_closed && mprotect(page, page_bytes, PROT_READ | PROT_WRITE) != 0) return;
@@ -146,7 +147,8 @@ void divert_in(const dl_phdr_info& object, std::span<const Diversion> diversions
     const bool is_for_calls = kind == kCall || (kind == kAddress && _r_debug.r_map->l_addr != 0);
     if (const auto found = std::ranges::find_if(diversions, fits);
         found != diversions.end() && has_in_segment(object, address, PT_LOAD, PF_W))
-      divert_slot(object, reinterpret_cast<void**>(address), is_for_calls, *found);  // NOLINT(performance-no-int-to-ptr)
+      divert_slot(object, reinterpret_cast<void**>(address), is_for_calls,
+                  *found);  // NOLINT(performance-no-int-to-ptr)
   });
 }
 
@@ -209,7 +211,8 @@ void* definition_of(const char* name, void* address) {
   } search{name, address};
   const auto look = [](dl_phdr_info* object, size_t, void* argument) -> int {
     Search& search = *static_cast<Search*>(argument);
-    if (std::exchange(search.is_first, false) && !has_in_segment(*object, reinterpret_cast<uintptr_t>(search.address), PT_LOAD))
+    if (std::exchange(search.is_first, false) &&
+        !has_in_segment(*object, reinterpret_cast<uintptr_t>(search.address), PT_LOAD))
       return 1;
     search.address = function_in(*object, search.name);
     return search.address != nullptr;

@@ -1,42 +1,44 @@
-// The C library's calls that open, cut, rename or remove a file, and what each adds to the log. Both libraries have this.
+// The C library's calls that open, cut, rename or remove a file, and what each adds to the log. Both libraries have
+// this.
 #pragma once
 
 #include "checkpoint/files/descriptor_calls.h"
 
 // Each row has the result, the name, the parameters, and an expression that makes the `real` call and logs it.
-#define HALYARD_OPEN_CALLS_OF(X, WIDTH)                                                                               \
-  X(int, open##WIDTH, (const char* path, int flags, mode_t mode),                                                     \
-    Opening(AT_FDCWD, path, flags, mode).of([&] { return real(path, flags, mode); }))                                 \
-  X(int, openat##WIDTH, (int at, const char* path, int flags, mode_t mode),                                           \
-    Opening(at, path, flags, mode).of([&] { return real(at, path, flags, mode); }))                                   \
-  X(int, __open##WIDTH##_2, (const char* path, int flags),                                                            \
-    Opening(AT_FDCWD, path, flags).of([&] { return real(path, flags); }))                                             \
-  X(int, __openat##WIDTH##_2, (int at, const char* path, int flags),                                                  \
-    Opening(at, path, flags).of([&] { return real(at, path, flags); }))                                               \
-  X(int, creat##WIDTH, (const char* path, mode_t mode),                                                               \
-    Opening(AT_FDCWD, path, O_WRONLY | O_TRUNC).of([&] { return real(path, mode); }))                                 \
-  X(FILE*, fopen##WIDTH, (const char* path, const char* mode),                                                        \
-    Opening(AT_FDCWD, path, flags_of_mode(mode)).of([&] { return real(path, mode); }))                                     \
-  X(FILE*, freopen##WIDTH, (const char* path, const char* mode, FILE* old),                                           \
-    Opening(AT_FDCWD, path, flags_of_mode(mode)).of([&] { return real(path, mode, old); }))                                \
-  X(int, mkstemp##WIDTH, (char* name), Opening::temporary().of([&] { return real(name); }))                           \
-  X(int, mkstemps##WIDTH, (char* name, int kept), Opening::temporary().of([&] { return real(name, kept); }))          \
-  X(int, mkostemp##WIDTH, (char* name, int flags), Opening::temporary().of([&] { return real(name, flags); }))        \
-  X(int, ftruncate##WIDTH, (int file, off_t length), cutting(file, length, [&] { return real(file, length); }))       \
+#define HALYARD_OPEN_CALLS_OF(X, WIDTH)                                                                         \
+  X(int, open##WIDTH, (const char* path, int flags, mode_t mode),                                               \
+    Opening(AT_FDCWD, path, flags, mode).of([&] { return real(path, flags, mode); }))                           \
+  X(int, openat##WIDTH, (int at, const char* path, int flags, mode_t mode),                                     \
+    Opening(at, path, flags, mode).of([&] { return real(at, path, flags, mode); }))                             \
+  X(int, __open##WIDTH##_2, (const char* path, int flags),                                                      \
+    Opening(AT_FDCWD, path, flags).of([&] { return real(path, flags); }))                                       \
+  X(int, __openat##WIDTH##_2, (int at, const char* path, int flags),                                            \
+    Opening(at, path, flags).of([&] { return real(at, path, flags); }))                                         \
+  X(int, creat##WIDTH, (const char* path, mode_t mode),                                                         \
+    Opening(AT_FDCWD, path, O_WRONLY | O_TRUNC).of([&] { return real(path, mode); }))                           \
+  X(FILE*, fopen##WIDTH, (const char* path, const char* mode),                                                  \
+    Opening(AT_FDCWD, path, flags_of_mode(mode)).of([&] { return real(path, mode); }))                          \
+  X(FILE*, freopen##WIDTH, (const char* path, const char* mode, FILE* old),                                     \
+    Opening(AT_FDCWD, path, flags_of_mode(mode)).of([&] { return real(path, mode, old); }))                     \
+  X(int, mkstemp##WIDTH, (char* name), Opening::temporary().of([&] { return real(name); }))                     \
+  X(int, mkstemps##WIDTH, (char* name, int kept), Opening::temporary().of([&] { return real(name, kept); }))    \
+  X(int, mkostemp##WIDTH, (char* name, int flags), Opening::temporary().of([&] { return real(name, flags); }))  \
+  X(int, ftruncate##WIDTH, (int file, off_t length), cutting(file, length, [&] { return real(file, length); })) \
   X(int, truncate##WIDTH, (const char* path, off_t length), cutting(path, length, [&] { return real(path, length); }))
-#define HALYARD_OPEN_CALLS(X)                                                                                         \
-  HALYARD_OPEN_CALLS_OF(X, )                                                                                          \
-  HALYARD_OPEN_CALLS_OF(X, 64)                                                                                        \
-  X(int, remove, (const char* path), removing(AT_FDCWD, path, [&] { return real(path); }))                            \
-  X(int, unlink, (const char* path), removing(AT_FDCWD, path, [&] { return real(path); }))                            \
-  X(int, unlinkat, (int at, const char* path, int flags), removing(at, path, [&] { return real(at, path, flags); }))  \
-  X(int, rename, (const char* from, const char* to),                                                                  \
-    renaming(AT_FDCWD, from, AT_FDCWD, to, [&] { return real(from, to); }))                                           \
-  X(int, renameat, (int at, const char* from, int to_at, const char* to),                                             \
-    renaming(at, from, to_at, to, [&] { return real(at, from, to_at, to); }))                                         \
-  X(int, renameat2, (int at, const char* from, int to_at, const char* to, unsigned flags),                            \
-    renaming(at, from, to_at, to, [&] { return real(at, from, to_at, to, flags); }))                                  \
-  X(int, mkdir, (const char* path, mode_t mode), after_making_folder(real(path, mode), mode == S_IRWXU ? path : nullptr)) \
+#define HALYARD_OPEN_CALLS(X)                                                                                        \
+  HALYARD_OPEN_CALLS_OF(X, )                                                                                         \
+  HALYARD_OPEN_CALLS_OF(X, 64)                                                                                       \
+  X(int, remove, (const char* path), removing(AT_FDCWD, path, [&] { return real(path); }))                           \
+  X(int, unlink, (const char* path), removing(AT_FDCWD, path, [&] { return real(path); }))                           \
+  X(int, unlinkat, (int at, const char* path, int flags), removing(at, path, [&] { return real(at, path, flags); })) \
+  X(int, rename, (const char* from, const char* to),                                                                 \
+    renaming(AT_FDCWD, from, AT_FDCWD, to, [&] { return real(from, to); }))                                          \
+  X(int, renameat, (int at, const char* from, int to_at, const char* to),                                            \
+    renaming(at, from, to_at, to, [&] { return real(at, from, to_at, to); }))                                        \
+  X(int, renameat2, (int at, const char* from, int to_at, const char* to, unsigned flags),                           \
+    renaming(at, from, to_at, to, [&] { return real(at, from, to_at, to, flags); }))                                 \
+  X(int, mkdir, (const char* path, mode_t mode),                                                                     \
+    after_making_folder(real(path, mode), mode == S_IRWXU ? path : nullptr))                                         \
   X(char*, mkdtemp, (char* name), after_making_folder(real(name)))
 
 namespace halyard::checkpoint {
@@ -115,12 +117,14 @@ class Opening {
 int cutting(int descriptor, off_t length, auto cut) {
   using enum FileEvent::How;
   struct stat facts {};
-  const bool is_named = open_log && facts_of_descriptor(descriptor, &facts) && S_ISREG(facts.st_mode) && facts.st_nlink > 0;
+  const bool is_named =
+      open_log && facts_of_descriptor(descriptor, &facts) && S_ISREG(facts.st_mode) && facts.st_nlink > 0;
   if (const int result = cut(); result != 0 || !is_named) return result;
   const KeptErrno kept;
   log_at_descriptor({.how = length == 0 ? kReplaced : kUpdated, .device = facts.st_dev, .found = Stamp::of(facts)},
                     descriptor);
-  if (is_tracked(descriptor)) with_tracked(descriptor, [](Tracked& own, const struct stat&) { return own.is_cut = true; });
+  if (is_tracked(descriptor))
+    with_tracked(descriptor, [](Tracked& own, const struct stat&) { return own.is_cut = true; });
   return 0;
 }
 

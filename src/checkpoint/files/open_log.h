@@ -1,6 +1,6 @@
 // The log to which a rank and its children add what they do to files. It is System V memory, which needs no descriptor
-// and no /proc, and which no limit on files' sizes touches. Adding takes no lock, and is safe in a signal handler and in
-// a child of vfork. The children's preloaded library has this too, and calls nothing that an old C library lacks.
+// and no /proc, and which no limit on files' sizes touches. Adding takes no lock, and is safe in a signal handler and
+// in a child of vfork. The children's preloaded library has this too, and calls nothing that an old C library lacks.
 #pragma once
 
 #include <alloca.h>

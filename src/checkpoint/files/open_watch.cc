@@ -91,7 +91,7 @@ int for_mapping(int descriptor, int protection, int flags) {
     log_at_descriptor({.how = FileEvent::How::kMapped, .device = facts.st_dev, .found = Stamp::of(facts)}, descriptor);
   return for_reading(descriptor);
 }
-#define MAPPING_CALL(X, name)                                                                 \
+#define MAPPING_CALL(X, name)                                                                \
   X(void*, name, (void* place, size_t bytes, int protection, int flags, int file, off_t at), \
     real(place, bytes, protection, flags, for_mapping(file, protection, flags), at))
 
@@ -103,14 +103,15 @@ int for_mapping(int descriptor, int protection, int flags) {
     const auto real = real_##name;                        \
     return expression;                                    \
   }
-#define DEFINE_CALLS(Result, name, parameters, expression)                         \
-  DEFINE_CALL(Result, name, parameters, expression)                                \
-  Result(*tools_##name) parameters = nullptr;                                      \
-  Result watched_tools_##name parameters {                                         \
-    const auto real = __atomic_load_n(&tools_##name, __ATOMIC_RELAXED);            \
-    return expression;                                                             \
+#define DEFINE_CALLS(Result, name, parameters, expression)              \
+  DEFINE_CALL(Result, name, parameters, expression)                     \
+  Result(*tools_##name) parameters = nullptr;                           \
+  Result watched_tools_##name parameters {                              \
+    const auto real = __atomic_load_n(&tools_##name, __ATOMIC_RELAXED); \
+    return expression;                                                  \
   }
-#define HOOK(prefix, real, name) {reinterpret_cast<void*>(prefix##name), reinterpret_cast<void**>(&real##name)}
+#define HOOK(prefix, real, name) \
+  { reinterpret_cast<void*>(prefix##name), reinterpret_cast<void**>(&real##name) }
 #define LIST_CALL(Result, name, ...) Diversion{#name, HOOK(watched_, real_, name)},
 #define LIST_CALLS(Result, name, ...) Diversion{#name, HOOK(watched_, real_, name), HOOK(watched_tools_, tools_, name)},
 // NOLINTEND(bugprone-macro-parentheses)
@@ -131,7 +132,11 @@ void watched_free(void* block) {
 // The first that fits an import counts.
 auto diversions() {
   const auto of_fortran = [](const char* name, auto* replacement, auto** real, bool is_in_library = false) {
-    return Diversion{name, {reinterpret_cast<void*>(replacement), reinterpret_cast<void**>(real)}, {}, "libgfortran.so.5", is_in_library};
+    return Diversion{name,
+                     {reinterpret_cast<void*>(replacement), reinterpret_cast<void**>(real)},
+                     {},
+                     "libgfortran.so.5",
+                     is_in_library};
   };
   return std::array{of_fortran("free", watched_free, &real_free),
                     of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
@@ -164,8 +169,7 @@ std::string library_for_children() {
     folder = fmt::format("/proc/{}/fd/{}", getpid(), open(folder.c_str(), O_PATH | O_CLOEXEC));
   std::string path = fmt::format("{}/{}", folder, kPreloadedLibrary);
   if (access(path.c_str(), R_OK) == 0) return path;
-  std::fprintf(stderr, "halyard: warning: cannot preload '%s', so children are not watched\n",
-               path.c_str());
+  std::fprintf(stderr, "halyard: warning: cannot preload '%s', so children are not watched\n", path.c_str());
   return "";
 }
 
@@ -179,8 +183,9 @@ int replace_environment(char* const* all) {
   static std::atomic<char**> kept;  // for a leak checker, should setenv replace it
   char** const copy = kept = new char* [end_of(all) - all + 1] {};
   char* const* const own_end = end_of(environ);
-  std::transform(all, end_of(all), copy,
-                 [&](char* each) { return std::find<char* const*>(environ, own_end, each) != own_end ? each : strdup(each); });
+  std::transform(all, end_of(all), copy, [&](char* each) {
+    return std::find<char* const*>(environ, own_end, each) != own_end ? each : strdup(each);
+  });
   environ = copy;
   return 0;
 }

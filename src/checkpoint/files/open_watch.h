@@ -33,8 +33,8 @@ void raise_tick_to(uint64_t least);
 void watch_children();
 // Before that, it keeps the preloaded library out of the children.
 void leave_children_alone();
-// Each that has been logged since the last call, in order. It returns false if it has stopped at one that is still being
-// written.
+// Each that has been logged since the last call, in order. It returns false if it has stopped at one that is still
+// being written.
 bool take_events(FunctionRef<void(const FileEvent&, std::string_view path)> visit);
 // Whether any may have been missed.
 bool has_watch_been_blind();

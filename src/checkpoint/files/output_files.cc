@@ -173,7 +173,9 @@ std::vector<SeenFile> OutputFiles::flush_undeclared(std::optional<int64_t> since
     return doubts_.is_ignored(file.name) || (file.name != kNameOfStandardOutput && declared_.covers(file.name));
   });
   for (SeenFile& file : files) {
-    if (file.name == kNameOfStandardOutput ? !declared_.covers(file.name) : database_of(file.name).empty() || !is_declared(file.name)) continue;
+    if (file.name == kNameOfStandardOutput ? !declared_.covers(file.name)
+                                           : database_of(file.name).empty() || !is_declared(file.name))
+      continue;
     file.note.kind = FileNote::Kind::kFlushed;
     file.is_only_synced = true;
   }

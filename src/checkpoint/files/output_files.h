@@ -40,7 +40,8 @@ class OutputFiles {
   void after_first_step(Agent& agent);
   void read_log();
   // `restored` is null once the loop has come to the point of its save.
-  FileSave begin_save(Agent& agent, uint64_t loop, const SavedHistory* restored, FunctionRef<DeclaredSave()> save_declared);
+  FileSave begin_save(Agent& agent, uint64_t loop, const SavedHistory* restored,
+                      FunctionRef<DeclaredSave()> save_declared);
   // Collective if the loop has all the ranks, and `world` is their group.
   void finish_loop(Agent& agent, Group* world);
   void leave_loop(uint64_t loop);

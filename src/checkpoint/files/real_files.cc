@@ -47,7 +47,8 @@ uint64_t RealFiles::digest_of(const std::string& name) {
 
 // To write a long file whole takes longer than a fine date's grain.
 bool RealFiles::is_settled(const std::string& name, const Stamp& stamp, int64_t seen_at, int64_t at) {
-  if (at - seen_at > grain_of(stamp) || (stamp.length > kLongestDigestedFile && !stamp.has_whole_seconds())) return true;
+  if (at - seen_at > grain_of(stamp) || (stamp.length > kLongestDigestedFile && !stamp.has_whole_seconds()))
+    return true;
   const int64_t age = file_time() - (steady_time() - at) - stamp.changed_at;
   return age > (machine_of(name) != 0 ? grain_of(stamp) : Duration(kAgeOfAnOldInput).count());
 }

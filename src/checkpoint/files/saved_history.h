@@ -15,7 +15,7 @@ struct WatchNote {
     kOpen = 2,
     kUnflushed = 4,
     kPrivate = 8,
-    kLeftOut = 16,  // it is declared, or is shared memory
+    kLeftOut = 16,    // it is declared, or is shared memory
     kUnsettled = 32,  // a later change might leave the same stamp, so only `digest` tells, if there is one
   };
 
@@ -46,7 +46,7 @@ struct SavedHistory {
   WorkStart start{};
   std::map<std::string, File> files{};
   std::map<uint64_t, uint64_t> inputs{};  // the version that a calm run first reads, by a digest of the name
-  bool is_of_this_job = true;  // the restore says so
+  bool is_of_this_job = true;             // the restore says so
 
   // Adds another member's, after a recut.
   void merge(SavedHistory other);

@@ -37,7 +37,8 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
     if (output.is_pipe_to_a_child) file.name = kNameOfPipesToChildren;
     return file.is_only_synced && !output.is_file() ? std::nullopt : std::optional(file);
   }
-  if (output.flushed == Flushed::kUnknown ? is_no_output(path) || may_be_shared_memory(path) : is_the_kernels(path)) return std::nullopt;
+  if (output.flushed == Flushed::kUnknown ? is_no_output(path) || may_be_shared_memory(path) : is_the_kernels(path))
+    return std::nullopt;
   // A restore finds the file by its name, so the facts must come by that too. The descriptor proves nothing: between
   // any two calls, another thread may give its number to another file, and back.
   if (stat(path.c_str(), &file.facts) != 0 || file.facts.st_dev != output.facts.st_dev ||

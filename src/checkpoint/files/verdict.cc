@@ -39,7 +39,9 @@ class Life {
 
   bool has(uint64_t any) const { return (marks & any) != 0; }
   // Another rank, or a later life, may yet show that lost steps had removed or cut what it found.
-  bool has_read_on_trust() const { return has_read && (is_written_over || has(Deeds::kFoundMissing | Deeds::kFoundEmpty)); }
+  bool has_read_on_trust() const {
+    return has_read && (is_written_over || has(Deeds::kFoundMissing | Deeds::kFoundEmpty));
+  }
   bool is_changed() const { return has(Deeds::kChanges); }
   bool is_left_wrong() const { return is_changed() && !is_right; }
   FileDoubt how_it_is_wrong() const {
@@ -53,7 +55,8 @@ class Life {
     return is_gone ? FileDoubt::kShorter : FileDoubt::kFilledAnew;
   }
   FileDoubt how_it_is_read_back() const {
-    return has(Deeds::kUpdated | Deeds::kAppended) && !has(Deeds::kReplaced) ? FileDoubt::kAddedAgain : FileDoubt::kCountedAgain;
+    return has(Deeds::kUpdated | Deeds::kAppended) && !has(Deeds::kReplaced) ? FileDoubt::kAddedAgain
+                                                                             : FileDoubt::kCountedAgain;
   }
 
   uint64_t marks = 0;
@@ -86,7 +89,8 @@ class Life {
 
   void run(const Deeds& deeds) {
     // Lost steps may have left the file shorter than a calm run has it here.
-    const bool is_covered = trusts_notes_ && !has(Deeds::kOpenedToAppend) && deeds.cover.extent.covers(std::max(deeds.cover.length, saved_length_));
+    const bool is_covered = trusts_notes_ && !has(Deeds::kOpenedToAppend) &&
+                            deeds.cover.extent.covers(std::max(deeds.cover.length, saved_length_));
     is_written_over |= is_covered;
     const Sight whole = earlier_sight(deeds.first_whole, is_covered ? deeds.cover.sight : Sight());
     has_unproven_read |= deeds.first_read && !is_right && !follows(deeds.first_read, whole);
@@ -179,7 +183,8 @@ bool needs_other_ranks(const Story& story, uint64_t life) {
   lives.insert(life);
   return std::ranges::any_of(lives, [&](uint64_t each) {
     const Life own(story, each, true, each == life ? 0 : Deeds::kChanges);
-    return own.has_unproven_read || own.doubt || own.has_read_on_trust() || own.is_built || own.has(Deeds::kWasUnflushed | Deeds::kUnlike | Deeds::kCleared) ||
+    return own.has_unproven_read || own.doubt || own.has_read_on_trust() || own.is_built ||
+           own.has(Deeds::kWasUnflushed | Deeds::kUnlike | Deeds::kCleared) ||
            (!own.is_right && own.has(Deeds::kChanges | Deeds::kSkipped));
   });
 }
@@ -188,7 +193,7 @@ bool needs_other_ranks(const Story& story, uint64_t life) {
 bool is_worth_saving(const Story& story, uint64_t life) {
   const Life own(story, life, true);
   return own.is_changed() || own.doubt || own.has(Deeds::kWasUnflushed | Deeds::kUnlike) ||
- (own.has(Deeds::kReadInSteps) && (own.has_unproven_read || own.has_read_on_trust()));
+         (own.has(Deeds::kReadInSteps) && (own.has_unproven_read || own.has_read_on_trust()));
 }
 
 }  // namespace halyard::checkpoint

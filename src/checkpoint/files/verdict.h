@@ -1,5 +1,5 @@
-// Whether a restart has left an undeclared file as a calm run would. It is a pure function of what the ranks have done to
-// the file, and passes it only by proof. journal/files-by-proof.md has the argument, and tests/files/model tries it.
+// Whether a restart has left an undeclared file as a calm run would. It is a pure function of what the ranks have done
+// to the file, and passes it only by proof. journal/files-by-proof.md has the argument, and tests/files/model tries it.
 //
 // A life is what the job does between two restarts. It runs a calm run's code, but for the steps that each restore
 // skips, and those skips divide it into eras. It finds each file as an earlier life has left it, at any later moment.

@@ -16,9 +16,11 @@ constexpr uint64_t kRecordBytes = 8;
 
 std::string Program::text() const {
   constexpr std::array kNames{"whole", "overwrite", "append", "place", "bump", "read", "remove", "rename"};
-  std::string text = fmt::format("older file {}, coarse dates {}, short steps {}:", has_older_file, has_coarse_dates, has_short_steps);
+  std::string text =
+      fmt::format("older file {}, coarse dates {}, short steps {}:", has_older_file, has_coarse_dates, has_short_steps);
   for (size_t at = 0; at <= operations.size(); ++at) {
-    for (const Loop& loop : loops) text += std::string(loop.begin == at ? " LOOP" : "") + (loop.save == at ? " SAVE" : "");
+    for (const Loop& loop : loops)
+      text += std::string(loop.begin == at ? " LOOP" : "") + (loop.save == at ? " SAVE" : "");
     if (at == operations.size()) break;
     const auto [verb, file, rank] = operations[at];
     text += fmt::format(" {}({}) at {};", kNames.at(static_cast<size_t>(verb)), file ? 'b' : 'a', rank);
@@ -38,7 +40,9 @@ void Disk::touch(File& file) {
   file.stamp = {1, kRecordBytes * file.records.size(), date, date};
 }
 
-uint64_t Disk::digest_of(const std::string& name) { return digest(std::as_bytes(std::span((*this)[name].records))) | 1; }
+uint64_t Disk::digest_of(const std::string& name) {
+  return digest(std::as_bytes(std::span((*this)[name].records))) | 1;
+}
 
 void Job::log(const std::string& name, How how, FileEvent event) {
   event.how = how;
@@ -129,7 +133,8 @@ void Job::save(size_t loop, size_t at) {
   saves_.resize(std::max(saves_.size(), loop + 1));
   saves_[loop].sum = sum_;
   saved_at_.at(loop) = at;
-  for (size_t rank = 0; rank < ranks_.size(); ++rank) saves_[loop].notes.at(rank) = ranks_[rank].save(loop, tick_).encode();
+  for (size_t rank = 0; rank < ranks_.size(); ++rank)
+    saves_[loop].notes.at(rank) = ranks_[rank].save(loop, tick_).encode();
 }
 
 void Job::live(Kill kill, size_t later_save) {
@@ -165,9 +170,11 @@ void Job::judge() {
       if (needs_other_ranks(story, lives_)) unsure.insert(name);
       for (const auto& [era, deeds] : story) pooled[name][era].merge(deeds);
     });
-  const bool steps_thin = std::ranges::any_of(ranks_, [](const FileHistory& rank) { return rank.circumstances().steps_thin; });
+  const bool steps_thin =
+      std::ranges::any_of(ranks_, [](const FileHistory& rank) { return rank.circumstances().steps_thin; });
   for (const std::string& name : unsure)
-    if (const std::optional<FileDoubt> doubt = verdict(pooled[name], {lives_, true, steps_thin})) doubts_[name] = *doubt;
+    if (const std::optional<FileDoubt> doubt = verdict(pooled[name], {lives_, true, steps_thin}))
+      doubts_[name] = *doubt;
 }
 
 }  // namespace halyard::checkpoint::model

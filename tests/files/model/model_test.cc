@@ -35,7 +35,8 @@ class Search {
     place_loops(0);
     if (program_.operations.size() == bounds_.operations) return;
     for (int choice = 0; choice < kVerbs * bounds_.files * bounds_.ranks; ++choice) {
-      program_.operations.push_back({static_cast<Verb>(choice % kVerbs), static_cast<uint8_t>(choice / kVerbs % bounds_.files),
+      program_.operations.push_back({static_cast<Verb>(choice % kVerbs),
+                                     static_cast<uint8_t>(choice / kVerbs % bounds_.files),
                                      static_cast<uint8_t>(choice / kVerbs / bounds_.files)});
       extend();
       program_.operations.pop_back();
@@ -88,13 +89,16 @@ class Search {
     };
     const bool is_right = is_same(0) && is_same(1) && job.result() == calm.result();
     const bool is_named = !job.doubts().empty();
-    const bool is_safe = std::ranges::all_of(program_.operations, [](Operation each) { return each.verb == Verb::kWhole; });
+    const bool is_safe =
+        std::ranges::all_of(program_.operations, [](Operation each) { return each.verb == Verb::kWhole; });
     ++histories_;
     wrong_ += !is_right;
     named_though_right_ += is_right && is_named;
     if ((is_right ? !is_safe || !is_named : is_named) || ++objections_ > 3) return;
-    ADD_FAILURE() << fmt::format("{}: {} Killed at {}{}; then saved at {}, killed at {}{}", is_right ? "safe but named" : "wrong and not named",
-                                 program_.text(), kill.before, kill.is_inside ? "+" : "", save, static_cast<int>(second.before), second.is_inside ? "+" : "");
+    ADD_FAILURE() << fmt::format("{}: {} Killed at {}{}; then saved at {}, killed at {}{}",
+                                 is_right ? "safe but named" : "wrong and not named", program_.text(), kill.before,
+                                 kill.is_inside ? "+" : "", save, static_cast<int>(second.before),
+                                 second.is_inside ? "+" : "");
   }
 
   const Bounds bounds_;
