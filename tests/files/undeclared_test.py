@@ -104,7 +104,8 @@ class NotInDoubt(Undeclared):
     def test_so_it_is_if_the_program_cuts_the_file_back_itself(self) -> None:
         self.writing("open(name, 'a'); WRITES and file.truncate(2 * first)")
         self.assert_in_doubt(self.job("3 8"), "the file 'report'")
-        self.writing("halyard.add_file(open(name, 'a')); WRITES and first and file.truncate(2 * first)", set_up="WRITES and halyard.incarnation() == 0 and open(name, 'w')")
+        self.writing("halyard.add_file(open(name, 'a')); WRITES and first and file.truncate(2 * first)",
+                     set_up="WRITES and halyard.incarnation() == 0 and open(name, 'w')")
         self.assert_right(self.job("7 8"), numbers(12))
 
     def test_one_that_is_appended_to_was_made_after_the_restart(self) -> None:
