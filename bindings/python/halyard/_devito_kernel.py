@@ -19,6 +19,7 @@ from devito.mpi.routines import HaloUpdateCall, HaloWaitCall, MPIMsgEnriched
 from devito.types import TempArray
 
 from ._errors import check
+from ._files import ignore_files
 from ._library import ffi, private
 
 GO, SKIP, STOP = 0, 1, 2  # what the function before a step returns
@@ -91,6 +92,8 @@ def _compile_under_a_flock(compile: Callable[..., Any]) -> Callable[..., Any]:
     """The lock that Devito takes outlives a process that is killed. This one does not, and its file says if its holder was."""
     @functools.wraps(compile)
     def jit_compile(compiler: Any, soname: str, code: str) -> Any:
+        for folder in compiler.get_jit_dir(), compiler.get_codepy_dir():  # a cache is no output
+            ignore_files(folder / "*")
         with open(compiler.get_jit_dir() / f"{soname}.lock", "ab", 0) as lock:
             with contextlib.suppress(OSError):  # a file system may have no such locks
                 fcntl.flock(lock, fcntl.LOCK_EX)

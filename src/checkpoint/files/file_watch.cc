@@ -56,6 +56,7 @@ void FileWatch::on_event(FileEvent event, const std::string& path) {
   facts.st_dev = event.device;
   facts.st_ino = event.found.inode;
   if (is_no_output(path) || (event.found.exists() && is_inherited(facts))) return;
+  if (event.how == kUnwritten) return is_declared_(name) ? void() : doubts_.add(name, FileDoubt::kUnwritten);
   if (event.how == kMapped || (event.how != kRead && is_private(name))) event.flags |= FileEvent::kIsPrivate;
   history_.on_event(name, event);
   if (event.how == kMapped && may_be_shared_memory(path)) return history_.leave_out(name);
@@ -161,6 +162,7 @@ void FileWatch::end_loop(uint64_t loop) {
 
 // A program with no loop sees to its files itself.
 void FileWatch::judge(Group* world, bool is_over) {
+  take_log();
   struct {
     uint64_t has_gone_back, has_had_a_loop, steps_thin;
   } words{has_gone_back(), has_had_a_loop_, history_.circumstances().steps_thin};

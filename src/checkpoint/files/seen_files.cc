@@ -23,6 +23,12 @@ std::string path_behind(const Fd& folder, int descriptor) {
 
 bool is_the_kernels(const std::string& path) { return path.starts_with("/proc/") || path.starts_with("/sys/"); }
 
+bool is_in_cache(const std::string& path) {
+  const char* const home = std::getenv("HOME");
+  const std::string cache = std::string(home ? home : "") + "/.cache/";
+  return home && path.starts_with(cache) && !path_of_file("").starts_with(cache);
+}
+
 // A pipe is like the standard output, whose lines may come twice. So only one that was not flushed matters.
 std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines) {
   if (output.flushed == Flushed::kDoesNotMatter) return std::nullopt;
@@ -71,6 +77,7 @@ bool may_be_shared_memory(const std::string& path) {
 bool is_no_output(const std::string& path) {
   if (is_the_kernels(path) || path.find("/__pycache__/") != path.npos) return true;
   if (path.find("/.halyard-") != path.npos) return true;  // see NewFile
+  if (is_in_cache(path)) return true;
   constexpr std::array kFoldersOfMpi{"OMPI_FILE_LOCATION", "OMPI_MCA_orte_top_session_dir", "PMIX_DSTORE_21_BASE_PATH",
                                      "PMIX_DSTORE_ESH_BASE_PATH", "HALYARD_REHEARSAL"};
   return std::ranges::any_of(kFoldersOfMpi, [&](const char* variable) {

@@ -11,6 +11,8 @@
 #include <mutex>
 #include <set>
 
+#include "checkpoint/files/open_log.h"
+
 namespace halyard::checkpoint {
 namespace {
 
@@ -99,6 +101,8 @@ ssize_t write_for_unit(int descriptor, const void* data, size_t bytes) {
   if (count >= 0 || errno == EINTR || descriptor <= STDERR_FILENO) return count;  // a signal's handler may print
   const int error = errno;
   if (struct stat facts{}; fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode)) {
+    if (open_log && facts.st_nlink > 0)
+      log_at_descriptor({.how = FileEvent::How::kUnwritten, .device = facts.st_dev, .found = Stamp::of(facts)}, descriptor);
     const std::lock_guard lock(watched_units().mutex);
     watched_units().failed_writes[{facts.st_dev, facts.st_ino}] = error;
   }
