@@ -25,6 +25,8 @@ Children that are alive at a save are also looked at in `/proc`, since one may h
 
 ## Judging
 
+[A proof](files-by-proof.md) has since replaced these rules, and the log has [moved to System V memory](bugs/the-watch-harmed-programs.md).
+
 Knowing of a file is the easy half. These right programs must not be blamed, and each shaped a rule:
 
 | Right program | Rule |

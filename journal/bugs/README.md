@@ -21,10 +21,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [An upgraded inner loop of format 2 starts afresh in silence](upgraded-inner-loop-of-format-2-starts-afresh.md)
 - [On a full disk, gfortran drops output that is not declared, or with a static runtime](output-on-a-disk-that-was-full.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
-- [A restart spoils a file whose writer is static, or that a step reads and writes anew](files-at-a-restart.md#files-that-no-save-saw)
-- [One rank cleared the snapshots of the others, and other gaps in the watch on files](snapshots-that-another-clears.md)
-- [Rows that steps add to a database or an archive came twice](rows-that-steps-add.md)
-- [Totals, static children and Fortran's pipes were wrong](totals-and-static-children.md)
+- [Guesses about undeclared files erred both ways, and some calls cannot be seen](guesses-about-undeclared-files.md#still-open)
 - [A machine that wakes from a pause lets its old ranks write to files](pause-that-stops-the-clock.md)
 - [Notices that end before the parts have been sent lose a checkpoint](fetch-keeps-its-first-source.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
@@ -131,6 +128,12 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 ## Fixed
 
 - [A script that ended with `exec` sometimes waited for a minute, and failed](exec-after-a-wrapped-program.md)
+- [The watch on files harmed right programs](the-watch-harmed-programs.md)
+- [A rehearsal took an earlier run's bytes for its own](rehearsal-on-an-earlier-runs-bytes.md)
+- [A restart spoils a file whose writer is static, or that a step reads and writes anew](files-at-a-restart.md#files-that-no-save-saw)
+- [One rank cleared the snapshots of the others, and other gaps in the watch on files](snapshots-that-another-clears.md)
+- [Rows that steps add to a database or an archive came twice](rows-that-steps-add.md)
+- [Totals, static children and Fortran's pipes were wrong](totals-and-static-children.md)
 - [Puts over a slow, full or damaging link never ended](puts-over-a-slow-link.md)
 - [A rank that was short of memory corrupted its heap, or aborted](full-memory-on-a-path.md)
 - [A wait saw another thread's plain store only after a second](plain-store-is-seen-late.md)

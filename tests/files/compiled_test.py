@@ -99,6 +99,10 @@ class FromFortran(Compiled):
         status, _, errors = self.outcome(self.start(22, program=test_program("files_full_disk"), ranks=1, options="--restarts 1"))
         self.assertEqual((status, "the file 'text' could not be written to its end" in errors), (IN_DOUBT, True), errors)
 
+    def test_so_does_any_such_write_to_a_unit_that_is_not_declared(self) -> None:
+        status, _, errors = self.outcome(self.start(12, "plain", program=test_program("files_full_disk"), ranks=1))
+        self.assertEqual((status, "the file 'text' could not be written to its end" in errors), (IN_DOUBT, True), errors)
+
     def test_each_is_named_if_it_is_not_declared(self) -> None:
         for way, death in ("rewind", 57), ("append", 57), ("append", 5), ("closed", 57), ("closed", 5):
             with self.subTest(way, death=death):

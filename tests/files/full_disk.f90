@@ -1,5 +1,5 @@
 ! Writes a long line to a declared file at each of 30 steps. In the first incarnation the file cannot grow for five steps,
-! from the one that the argument gives.
+! from the one that the argument gives. With a second argument, the file is not declared.
 program full_disk
   use halyard
   use, intrinsic :: iso_c_binding
@@ -30,7 +30,8 @@ program full_disk
   call get_command_argument(1, word)
   read (word, *) first
   if (incarnation > 0) first = 1000
-  call halyard_file_open(21, 'text')
+  if (command_argument_count() == 1) call halyard_file_open(21, 'text')
+  if (command_argument_count() > 1) open (21, file='text')
   call halyard_checkpoint_create(HALYARD_WORLD, checkpoint, interval_steps=10)
   call halyard_checkpoint_add(checkpoint, 'state', state)
   do while (halyard_checkpoint_loop(checkpoint, stat, done))

@@ -57,7 +57,7 @@ struct FileEvent {
     kRemoved,
     kWrittenOver,  // a descriptor that left its bytes has been closed, having written `extent`
     kMapped,       // shared, and for writing
-    kUnwritten,  // a Fortran unit has dropped bytes that it could not write
+    kUnwritten,    // a Fortran unit has dropped bytes that it could not write
     kFolderMoved,
     kPrivateFolder,  // it has been made for this user alone, as by mkdtemp
     kStarting,       // `process` is about to run this program, or has just been told to

@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <set>
 
+#include "base/older_systems.h"
+#include "base/threads.h"
 #include "checkpoint/files/descriptor_facts.h"
 #include "checkpoint/session/thresholds.h"
 
@@ -28,20 +30,41 @@ SyncedFiles& synced_files() {
 // Some kinds of file cannot be synced. EROFS is no such excuse: ext4 gives it for data that it has given up.
 int error_of_sync(long result) { return result == 0 || errno == EINVAL ? 0 : errno; }
 
+// It may have gone, or may only be written.
+int error_of_opening() { return errno == ENOENT || errno == ENOTDIR || errno == EACCES ? 0 : errno; }
+
 int sync_path(const std::string& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (file) return error_of_sync(fsync(file.get()));
-  return errno == ENOENT || errno == ENOTDIR || errno == EACCES ? 0 : errno;  // it has gone, or may only be written
+  return file ? error_of_sync(fsync(file.get())) : error_of_opening();
+}
+
+// The program may have opened one again, and to close ours would drop its locks. But a lock belongs to a table of
+// descriptors, and from Linux 5.9 on a thread can have an empty one of its own.
+int sync_closed_files(std::span<const std::string> names) {
+  if (names.empty()) return 0;
+  int error = 0;
+  start_thread("halyard-sync", [&] {
+    constexpr unsigned kUnshare = 2;
+    syscall(SYS_close_range, 0U, ~0U, kUnshare);
+    for (const std::string& name : names) {
+      const long file = syscall(SYS_openat, AT_FDCWD, path_of_file(name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+      error = std::max(error, file < 0 ? error_of_opening() : error_of_sync(syscall(SYS_fsync, file)));
+      if (file >= 0) syscall(SYS_close, file);
+    }
+  }).join();
+  return error;
 }
 
 // It uses the program's own descriptor, since closing another would drop the program's locks. The program may close it
 // at any moment.
-int sync_open_file(const SeenFile& file) {
+int sync_open_file(const SeenFile& file, std::vector<std::string>& closed) {
   const int error = error_of_sync(syscall(SYS_fdatasync, file.descriptor));
   struct stat facts {};
   const bool is_same = stat_any_descriptor(file.descriptor, &facts) == 0 && facts.st_dev == file.facts.st_dev &&
                        facts.st_ino == file.facts.st_ino;
-  return is_same && error != EBADF ? error : sync_closed_file(file.name);
+  if (is_same && error != EBADF) return error;
+  closed.push_back(file.name);
+  return 0;
 }
 
 std::string folder_of(const std::string& name) { return std::filesystem::path(path_of_file(name)).parent_path(); }
@@ -62,10 +85,14 @@ int sync_others(std::span<const SeenFile> files, std::set<std::string>& folders,
   int error = 0;
   // With all under way at once, one commit of a journal serves them all.
   for (const SeenFile* file : changed) syscall(SYS_sync_file_range, file->descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE);
-  for (const SeenFile* file : changed) error = std::max(error, sync_open_file(*file)), check();
-  for (const auto& [name, closed] : before)
-    if (const struct stat facts = facts_of_file(name); facts.st_ino == closed.inode)
-      error = std::max(error, sync_closed_file(name));
+  std::vector<std::string> closed;
+  for (const SeenFile* file : changed) {
+    error = std::max(error, sync_open_file(*file, closed));
+    check();
+  }
+  for (const auto& [name, synced] : before)
+    if (facts_of_file(name).st_ino == synced.inode) closed.push_back(name);
+  error = std::max(error, sync_closed_files(closed));
   if (error == 0) synced_files().by_name = std::move(after);
   return error;
 }
@@ -89,7 +116,5 @@ Bytes FileSave::encode_notes() const {
   bytes.insert(bytes.end(), rest.begin(), rest.end());
   return bytes;
 }
-
-int sync_closed_file(const std::string& name) { return sync_path(path_of_file(name)); }
 
 }  // namespace halyard::checkpoint

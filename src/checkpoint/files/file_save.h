@@ -24,7 +24,4 @@ struct FileSave {
   Bytes encode_notes() const;
 };
 
-// For a file that the program has closed. It returns 0 or an errno.
-int sync_closed_file(const std::string& name);
-
 }  // namespace halyard::checkpoint

@@ -20,7 +20,8 @@ struct SeenFile {
 // One for each file, however often it is open.
 std::vector<SeenFile> see_files(std::span<const Output> outputs);
 std::optional<SeenFile> see_closed_file(const std::string& name);
-// The kernel's files, Python's compiled modules, the user's caches, and the folders that MPI's launcher has made for it.
+// The kernel's files, Python's compiled modules, the user's caches, and the folders that MPI's launcher has made for
+// it.
 bool is_no_output(const std::string& path);
 // The database that SQLite keeps this file beside, and that it belongs to, or empty.
 std::string database_of(const std::string& name);

@@ -102,7 +102,8 @@ ssize_t write_for_unit(int descriptor, const void* data, size_t bytes) {
   const int error = errno;
   if (struct stat facts{}; fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode)) {
     if (open_log && facts.st_nlink > 0)
-      log_at_descriptor({.how = FileEvent::How::kUnwritten, .device = facts.st_dev, .found = Stamp::of(facts)}, descriptor);
+      log_at_descriptor({.how = FileEvent::How::kUnwritten, .device = facts.st_dev, .found = Stamp::of(facts)},
+                        descriptor);
     const std::lock_guard lock(watched_units().mutex);
     watched_units().failed_writes[{facts.st_dev, facts.st_ino}] = error;
   }
