@@ -39,7 +39,7 @@ template <typename Item>
 std::vector<Item> union_of(Group& group, std::vector<Item> own) {
   const size_t members = group.members().size();
   std::ranges::sort(own);
-  std::ranges::rotate(own, own.begin() + own.size() * group.members().self() / members);
+  std::rotate(own.begin(), own.begin() + own.size() * group.members().self() / members, own.end());
   std::vector<Item> all;
   for (;;) {
     std::erase_if(own, [&](const Item& each) { return std::ranges::binary_search(all, each); });
