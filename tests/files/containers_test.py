@@ -113,7 +113,7 @@ class KeptOpen(Containers):
 
     def test_one_that_gets_rows_twice_or_holds_them_back_is_named(self) -> None:
         add = "base.execute('insert into t (value) values (?)', (step,))"
-        for death, words, *parts in [("8", HELD, "base = table()"), ("3", TWICE, "base = table()"), ("3", TWICE, "pass", "pass", "base = table()"),
+        for death, words, *parts in [("8", TWICE, "base = table()"), ("3", TWICE, "base = table()"), ("3", TWICE, "pass", "pass", "base = table()"),
                                      ("8", HELD, "base = table(); base.execute('begin')", "base.commit()")]:
             with self.subTest(parts, death=death):
                 self.stepping(add, *parts)
@@ -134,7 +134,7 @@ class KeptOpen(Containers):
                 WRITES and base.execute('insert into t (value) values (?)', (step,)), reach(step)
                 if step % 5 == 4:
                     checkpoint.save(step + 1), checkpoint.wait()"""))
-        self.assert_in_doubt(self.job("8"), HELD)
+        self.assert_in_doubt(self.job("8"), TWICE)
 
     def test_a_file_that_steps_write_over_or_that_the_work_writes_anew_is_named(self) -> None:
         each_step = "file.seek(0), print('at', step, file=file), file.truncate()"

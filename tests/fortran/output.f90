@@ -24,6 +24,7 @@ program output
   call halyard_incarnation(incarnation)
   open (10, file='numbered.'//achar(48 + rank), access='stream')
   open (newunit=unit, file='new.'//achar(48 + rank), access='stream')
+  call halyard_file_add('numbered.'//achar(48 + rank))
   stream = c_open('appended.'//achar(48 + rank)//c_null_char, 'a'//c_null_char)
   call halyard_checkpoint_create(HALYARD_WORLD, checkpoint, interval_steps=20)
   call halyard_checkpoint_add(checkpoint, 'state', state)

@@ -29,7 +29,7 @@ class Output(unittest.TestCase):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         ended = subprocess.run([program("halyard"), "run", "-n", "2", "--restarts", "1", "--", test_program(f"fortran_output_{runtime}")],
                                cwd=folder, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, timeout=120)
-        self.assertEqual((ended.returncode, set(re.findall(r"at rank \d, the file '(\w+)", ended.stderr))), (65, {"appended"}), ended.stderr)
+        self.assertEqual((ended.returncode, set(re.findall(r"at rank \d, the file '(\w+)", ended.stderr))), (65, {"appended", "new"}), ended.stderr)
         for name in (f"{kind}.{rank}" for kind in ("numbered", "new", "appended") for rank in (0, 1)):
             with self.subTest(name):
                 self.assertEqual(set((folder / name).read_bytes()), set(range(1, 101)))

@@ -200,6 +200,7 @@ void FileHistory::look(std::span<const HeldFile> held, uint64_t tick) {
     if (open && file.writable && file.writable->tick == 0 && file.writable->offset != open->offset &&
         file.writable->stamp == found && found.has_whole_seconds())
       on_update(name, file, tick, false, found.length);
+    if (open && open->is_unflushed && open->appends) on_update(name, file, tick, true, found.length);
     if (open && file.writable) file.writable->appends |= open->appends;
     if (file.writable && file.writable->tick != 0 && open) file.writable->tick = tick;
     settle_writable(name, file, found, tick);
@@ -255,8 +256,7 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
   noted_.insert(name);
   file.note.marks |= note.marks & WatchNote::kLeftOut;
   uint64_t marks = 0;
-  if (note.has(WatchNote::kUnflushed))
-    marks |= Deeds::kWasUnflushed | (note.tick() != 0 ? uint64_t{Deeds::kWasWritten} : 0);
+  if (note.has(WatchNote::kUnflushed)) marks |= Deeds::kWasUnflushed;
   if (note.has(WatchNote::kPrivate)) marks |= Deeds::kPrivate;
   const bool is_skipped =
       note.has(WatchNote::kChangedInLoop) || (note.tick() != 0 && !file.first_call && !file.is_restored);

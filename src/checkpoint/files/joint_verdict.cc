@@ -72,6 +72,7 @@ struct Chapter {
 // Collective. Each of the `unsure` gets all members' deeds. One that all only read needs none.
 void pool_stories(Group& group, std::span<const FileCase> cases, std::span<FileCase* const> unsure) {
   std::vector<uint64_t> keys;
+  keys.reserve(unsure.size());
   for (const FileCase* each : unsure) keys.push_back(key_of_case(*each));
   keys = union_of(group, std::move(keys));
   std::vector<uint64_t> is_written(keys.size());
@@ -88,6 +89,7 @@ void pool_stories(Group& group, std::span<const FileCase> cases, std::span<FileC
     if (is_written[place_in(keys, key).value_or(0)] != 0)
       for (const auto& [era, deeds] : *story) own[{key, era}] = &deeds;
   std::vector<Chapter> chapters;
+  chapters.reserve(own.size());
   for (const auto& [chapter, deeds] : own) chapters.push_back(chapter);
   chapters = union_of(group, std::move(chapters));
   std::vector<Deeds> all(chapters.size());

@@ -29,6 +29,21 @@ bool is_in_cache(const std::string& path) {
   return home && path.starts_with(cache) && !path_of_file("").starts_with(cache);
 }
 
+// SQLite opens even an input for writing. With no write-ahead log it holds back only an open transaction, for which it
+// locks a byte.
+bool is_idle_database(int descriptor) {
+  constexpr std::string_view kMark = "SQLite format 3";
+  constexpr size_t kPlaceOfWriteVersion = 18;
+  constexpr off_t kReservedByte = 0x40000001;
+  std::array<char, kPlaceOfWriteVersion + 1> head{};
+  struct flock lock {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kReservedByte, .l_len = 1
+  };
+  return syscall(SYS_pread64, descriptor, head.data(), head.size(), 0L) == std::ssize(head) &&
+         std::string_view(head.data(), kMark.size()) == kMark && head.back() == 1 &&
+         syscall(SYS_fcntl, descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+}
+
 // A pipe is like the standard output, whose lines may come twice. So only one that was not flushed matters.
 std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines) {
   if (output.flushed == Flushed::kDoesNotMatter) return std::nullopt;
@@ -54,7 +69,8 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
   if (is_new) machine->second = local_machine_of(file.name);
   const auto length = static_cast<uint64_t>(file.facts.st_size);
   file.offset = std::max(syscall(SYS_lseek, output.descriptor, 0L, SEEK_CUR), 0L);
-  const bool is_flushed = output.flushed == Flushed::kYes || output.flushed == Flushed::kSequential;
+  const bool is_flushed = output.flushed == Flushed::kYes || output.flushed == Flushed::kSequential ||
+                          (output.flushed == Flushed::kUnknown && is_idle_database(output.descriptor));
   file.note = {.kind = is_flushed ? FileNote::Kind::kFlushed : FileNote::Kind::kUnflushed,
                .appends = (output.flags & O_APPEND) != 0 || output.flushed == Flushed::kSequential,
                .end = {length},

@@ -123,7 +123,7 @@ std::set<uint64_t> earlier_lives(const Story& story, uint64_t present) {
 std::optional<FileDoubt> lasting_doubt(const Life& life, bool is_changed_later) {
   const bool is_changed = life.is_changed() || is_changed_later;
   if (life.has(Deeds::kPrivate) && !is_changed && !life.has_unproven_read) return std::nullopt;
-  if (life.has(Deeds::kWasUnflushed) && (is_changed || life.has(Deeds::kWasWritten))) return FileDoubt::kUnflushed;
+  if (life.has(Deeds::kWasUnflushed)) return FileDoubt::kUnflushed;
   if (life.has_unproven_read && life.has(Deeds::kElsewhere)) return FileDoubt::kElsewhere;
   if (life.doubt) return life.doubt;
   if (life.has_unproven_read && is_changed) return life.how_it_is_read_back();

@@ -40,21 +40,20 @@ struct Deeds {
     kSkipped = 1 << 3,  // a calm run has changed the file in there
     kWasOpen = 1 << 4,
     kWasUnflushed = 1 << 5,
-    kWasWritten = 1 << 6,  // at any time before the save
-    kAsSaved = 1 << 7,
-    kUnlike = 1 << 8,
-    kGone = 1 << 9,  // or shorter
-    kElsewhere = 1 << 10,
-    kPrivate = 1 << 11,  // its name is that life's own
+    kAsSaved = 1 << 6,
+    kUnlike = 1 << 7,
+    kGone = 1 << 8,  // or shorter
+    kElsewhere = 1 << 9,
+    kPrivate = 1 << 10,  // its name is that life's own
     // What the calls have done:
-    kReplaced = 1 << 12,
-    kRemoved = 1 << 13,
-    kUpdated = 1 << 14,
-    kAppended = 1 << 15,
-    kCleared = 1 << 16,  // removed just after the restore of a save by hand, which may be before that save's point
-    kOpenedToAppend = 1 << 17,
-    kReadInSteps = 1 << 18,
-    kExempt = 1 << 19,  // it is declared or ignored
+    kReplaced = 1 << 11,
+    kRemoved = 1 << 12,
+    kUpdated = 1 << 13,
+    kAppended = 1 << 14,
+    kCleared = 1 << 15,  // removed just after the restore of a save by hand, which may be before that save's point
+    kOpenedToAppend = 1 << 16,
+    kReadInSteps = 1 << 17,
+    kExempt = 1 << 18,  // it is declared or ignored
   };
   static constexpr uint64_t kOfReaders = kUntouched | kFoundMissing | kFoundEmpty | kReadInSteps;
   static constexpr uint64_t kChanges = kReplaced | kRemoved | kUpdated | kAppended;
