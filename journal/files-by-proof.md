@@ -75,4 +75,21 @@ Where the watch knows that it is blind, that is a doubt: a child that it could n
 
 ## What it costs
 
-COSTS
+One rank in C, on ext4 and a busy machine. Each figure is the middle of three runs, which alternated with 37323776.
+
+| | Before | Now |
+|---|--:|--:|
+| `open` and `close`, to read | 8.7 µs | 7.9 µs |
+| The same with `O_TRUNC` | 15.3 µs | 13.9 µs |
+| `write` to any other descriptor | 0.35 µs | 0.35 µs |
+| `write` to a file that was opened with its old bytes | 1.0 µs | 3.4 µs |
+| A step call | 0.24 µs | 0.17 µs |
+| A save and its wait, with no files | 1.3 ms | 1.0 ms |
+| After 1,000 snapshots | 1.5 ms | 1.9 ms |
+| After 31,000, of which 8,192 are noted | 1.4 ms | 11 ms |
+
+By reading, and not measured: a restore asks for the stamp of each noted file, which on a file server is a round trip each. A rank keeps under 1 KB for each name that it has used.
+An outermost loop's end and `halyard_finalize` each take one more round of the whole job.
+Some right programs newly end with 65 after a restart, which [the changelog](../CHANGELOG.md) lists. Of the 237 judged random programs among seeds 0 to 299, 35 were right but named, and none was wrong and unnamed.
+
+**The code did not shrink,** as we had hoped. The guesses were about 1,350 lines, and the history, the verdict, the pooling and the tracking of descriptors are more.

@@ -21,7 +21,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [An upgraded inner loop of format 2 starts afresh in silence](upgraded-inner-loop-of-format-2-starts-afresh.md)
 - [On a full disk, gfortran drops output that is not declared, or with a static runtime](output-on-a-disk-that-was-full.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
-- [Guesses about undeclared files erred both ways, and some calls cannot be seen](guesses-about-undeclared-files.md#still-open)
+- [Guesses about undeclared files erred both ways, and some calls cannot be seen](guesses-about-undeclared-files.md)
 - [A machine that wakes from a pause lets its old ranks write to files](pause-that-stops-the-clock.md)
 - [Notices that end before the parts have been sent lose a checkpoint](fetch-keeps-its-first-source.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
