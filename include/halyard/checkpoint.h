@@ -66,7 +66,9 @@ typedef struct halyard_checkpoint_options {
    * repeated. Turn it on for a short job that nobody watches. See journal/checkpoint-loop.md. */
   int start_again_if_lost;
   /* If this is not 0, a save that halyard_checkpoint_step makes goes to `directory` only once in so many steps, and the
-   * others stay with the hosts. A job that loses those goes back to the directory, with a warning.
+   * others stay with the hosts. A job that loses those goes back to the directory, with a warning. The latest is
+   * written there at a drain, a notice and the loop's end. If it is still to be written when the object is destroyed,
+   * that waits for every member to destroy it too.
    * Most saves then wait for no file server. It is off by default because saved work may then be repeated. Turn it
    * on if the directory is slow. See journal/waves.md. */
   uint64_t directory_interval_steps;
@@ -114,6 +116,7 @@ HALYARD_API halyard_status halyard_state_write(halyard_state_writer writer, cons
 /* Declares a file that the work reads, or a folder with all below it. Its size and digest are saved, and a restore that
  * finds others fails with HALYARD_MISMATCH, and names the file. It is read at the first restore, where the members that
  * name one file share the work. Members may name different ones, and objects inside this one's loop inherit them.
+ * Every checkpoint that the process saves later records it too, so a new job checks it even once this loop is over.
  *
  * The checkpoint of a job that has ended with 0 is refused, unless it has inputs or a description. To say that the work
  * reads no file, declare "/dev/null". */

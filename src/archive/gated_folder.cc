@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstring>
 
+#include "archive/patience.h"
 #include "base/digest.h"
 #include "base/proc.h"
 
@@ -44,9 +45,9 @@ void GatedFolder::enter(const Ticket& writer) {
     if (unlinkat(folder.get(), whose.name(kGate).c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) require_success(-1);
   };
   require_no_successor(folder.own_names());
-  if (mkdirat(folder.get(), writer_.name(kGate).c_str(), 0700) != 0 && errno != EEXIST && errno != ENOSPC &&
-      errno != EDQUOT)
-    require_success(-1);
+  const bool is_made = mkdirat(folder.get(), writer_.name(kGate).c_str(), 0700) == 0 || errno == EEXIST;
+  if (!is_made && errno != ENOSPC && errno != EDQUOT) require_success(-1);
+  const bool has_trace = is_made || if_possible([&] { make_empty_file(folder, writer_.name(kNoGate)); });
   const std::vector<std::string> names = folder.own_names();
   try {
     require_no_successor(names);
@@ -56,6 +57,8 @@ void GatedFolder::enter(const Ticket& writer) {
   }
   for (const Ticket& other : Ticket::among(names, kGate))
     if (other != writer_) remove_gate(other);
+  for (const Ticket& other : Ticket::among(names, kNoGate))
+    if (has_trace && (other < writer_ || (is_made && other == writer_))) remove_file(folder, other.name(kNoGate));
 }
 
 bool GatedFolder::has_gate() {

@@ -14,6 +14,9 @@
 namespace halyard::archive {
 
 constexpr std::string_view kGate = "writer";  // a Ticket's kind; its number is the run
+// An empty file, which needs no block, stands for a gate that a full disk has refused. So no later job takes a lower
+// run.
+constexpr std::string_view kNoGate = "gateless";
 
 // Throws the std::system_error of a process whose place a later one has taken.
 [[noreturn]] void throw_superseded();

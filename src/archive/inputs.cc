@@ -28,7 +28,7 @@ uint64_t blocks_in(uint64_t bytes) { return (bytes + kInputBlockBytes - 1) / kIn
 }
 
 Fd open_input(const std::filesystem::path& path) {
-  Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  Fd file(open_without_hanging(AT_FDCWD, path.c_str(), O_RDONLY));
   if (!file) fail_to_read_input(path, std::generic_category().message(errno));
   return file;
 }
@@ -97,6 +97,9 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
   for (std::filesystem::directory_iterator each(path, error), end; !error && each != end; each.increment(error))
     names.push_back(std::filesystem::path(name) / each->path().filename());
   if (error) fail_to_read_input(path, error.message());
+  // Kubernetes keeps a volume's files in a hidden folder that is named for the time, and has a link to each beside it.
+  if (is_symlink(path / "..data", error))
+    std::erase_if(names, [](const std::filesystem::path& each) { return each.filename().native().starts_with(".."); });
   std::ranges::sort(names);
   around.push_back(folder);
   for (const std::string& each : names) list(each, around);
@@ -191,6 +194,14 @@ uint64_t digest_of_inputs(const Inputs& inputs) {
   for (const Input& input : inputs)
     all += mix(number_of_name(std::filesystem::path(input.path).filename().native()), input.sum.digest);
   return all;
+}
+
+void add_inputs(Inputs& all, const Inputs& more) {
+  const auto facts = [](const Input& input) { return std::tie(input.path, input.bytes, input.sum.digest); };
+  all.insert(all.end(), more.begin(), more.end());
+  std::ranges::sort(all, {}, facts);
+  const auto are_alike = [&](const Input& one, const Input& other) { return facts(one) == facts(other); };
+  all.erase(std::unique(all.begin(), all.end(), are_alike), all.end());
 }
 
 Bytes encode_inputs(const Inputs& inputs) {

@@ -84,6 +84,9 @@ constexpr std::string_view kCureForOtherInput =
 // It is 0 for none, and does not depend on their order or folders.
 uint64_t digest_of_inputs(const Inputs& inputs);
 
+// Leaves out those that `all` has already, with the same contents.
+void add_inputs(Inputs& all, const Inputs& more);
+
 Bytes encode_inputs(const Inputs& inputs);
 Inputs decode_inputs(ByteView bytes);
 

@@ -25,7 +25,8 @@ uint64_t highest_run(const std::filesystem::path& object) {
   uint64_t run = 0;
   for (const std::filesystem::path& folder : {object, member_folder(object, 0)}) {
     const std::vector<std::string> names = list_privately(folder);
-    for (const Ticket& gate : Ticket::among(names, kGate)) run = std::max(run, gate.number);
+    for (const std::string_view kind : {kGate, kNoGate})
+      for (const Ticket& gate : Ticket::among(names, kind)) run = std::max(run, gate.number);
     for (const std::string_view suffix : {kManifestSuffix, kMarkSuffix})
       for (const CheckpointId& id : ids_among(names, suffix)) run = std::max(run, id.run);
   }

@@ -51,10 +51,11 @@ void Odometer::pass(uint64_t step) {
   step_ = step;
 }
 
-Timeline Timeline::afresh(uint64_t job, uint64_t id) {
+Timeline Timeline::afresh(uint64_t job, uint64_t id, uint64_t date) {
   Timeline timeline;
   timeline.start_.work = timeline.start_.point.timeline = id;
   timeline.start_.job = job;
+  timeline.start_.chosen_step = date;
   return timeline;
 }
 
@@ -70,6 +71,10 @@ Timeline Timeline::after(const Label& restored, uint64_t job, uint64_t id) {
 
 void Timeline::follow_choice(uint64_t choice, uint64_t chosen_step) {
   if (choice > start_.choice) start_.choice = choice, start_.chosen_step = chosen_step;
+}
+
+void Timeline::carry_choice(uint64_t choice) {
+  follow_choice(choice, start_.choice == 0 ? kStepOfAnotherObject : start_.chosen_step);
 }
 
 Label Timeline::label(uint64_t count, uint64_t step, uint64_t distance) const {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -29,6 +30,13 @@ constexpr size_t kMostTimelines = 32;
 // The chosen step of a label that has its choice from a loop before it, or around it.
 constexpr uint64_t kStepOfAnotherObject = UINT64_MAX;
 
+// The number of a choice that is made now. Choices of different objects are ordered by it, and no job is shorter than
+// its unit. Older files have seconds there, and so lower numbers.
+inline uint64_t date_of_choice() {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return time.count() < 0 ? 0 : std::chrono::floor<std::chrono::microseconds>(time).count();
+}
+
 struct Label {
   uint64_t work = 0;  // names the start from the initial state that it descends from
   uint64_t job = 0;   // that saved it, or 0 if that is not known
@@ -37,7 +45,7 @@ struct Label {
   uint64_t distance = 0;  // the steps from that start, whichever way they count
   // The user's latest choice of an older checkpoint among its ancestors, or 0. A later choice has a higher number.
   uint64_t choice = 0;
-  uint64_t chosen_step = 0;
+  uint64_t chosen_step = 0;     // with no choice, see `began_after`
   std::vector<Point> ancestry;  // the last save that it has from each earlier timeline, the latest first
 
   // These are stored, in this order. What is to be added goes beside the label.
@@ -48,6 +56,10 @@ struct Label {
 
 // Whether `later` was computed from `earlier`. No checkpoint is its own ancestor.
 bool is_ancestor(const Label& earlier, const Label& later);
+
+// Whether its work began only after that choice, which then cannot have left it. Until it has a choice of its own, a
+// label has that date_of_choice in place of a chosen step, or 0 if it is not known.
+inline bool began_after(const Label& label, uint64_t choice) { return label.choice == 0 && label.chosen_step > choice; }
 
 // A label of one size, for messages that are sent as they lie in memory. All zeros stand for none.
 struct PackedLabel {
@@ -81,11 +93,13 @@ class Odometer {
 // Makes the labels of one timeline.
 class Timeline {
  public:
-  static Timeline afresh(uint64_t job, uint64_t id);
+  static Timeline afresh(uint64_t job, uint64_t id, uint64_t date = 0);
   static Timeline after(const Label& restored, uint64_t job, uint64_t id);
 
   // Its checkpoints then beat those of every branch that has only earlier choices.
   void follow_choice(uint64_t choice, uint64_t chosen_step);
+  // The same for one that was made of another object. A step that was chosen of this one is still remembered.
+  void carry_choice(uint64_t choice);
   uint64_t choice() const { return start_.choice; }
   Label label(uint64_t count, uint64_t step, uint64_t distance) const;
 

@@ -1,11 +1,15 @@
 #include "archive/names.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
 
 #include "base/text.h"
 
 namespace halyard::archive {
+
+std::string name_on_local_disks(uint64_t task, uint64_t object) { return fmt::format("{}-{:016x}", task, object); }
 
 std::vector<CheckpointId> ids_among(std::span<const std::string> names, std::string_view suffix) {
   std::vector<CheckpointId> ids;

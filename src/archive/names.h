@@ -33,6 +33,9 @@ inline std::filesystem::path part_path(const std::filesystem::path& object, cons
   return member_folder(object, member) / file_name(id, kPartSuffix);
 }
 
+// What the user is shown of an object whose checkpoints are in --checkpoint-dir.
+std::string name_on_local_disks(uint64_t task, uint64_t object);
+
 // Of those among `names` that `file_name` makes with that suffix, the latest first.
 std::vector<CheckpointId> ids_among(std::span<const std::string> names, std::string_view suffix);
 

@@ -74,6 +74,16 @@ std::vector<Section> get_marks(ValueReader& reader) {
   return marks;
 }
 
+void put_inputs(BlockWriter& writer, const Inputs& inputs) {
+  const Bytes bytes = encode_inputs(inputs);
+  writer.put_text({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+Inputs get_inputs(ValueReader& reader) {
+  const std::string bytes = reader.get_text();
+  return decode_inputs(std::as_bytes(std::span(bytes)));
+}
+
 constexpr int64_t kLongestAxis = int64_t{1} << 48;
 bool is_length(int64_t number) { return number >= 0 && number <= kLongestAxis; }
 
@@ -146,9 +156,9 @@ void Layout::seal() {
   if (turn_) writer.put(*turn_);
   if (!notes_.empty() || provenance_) writer.put_text({reinterpret_cast<const char*>(notes_.data()), notes_.size()});
   if (provenance_) {
-    const Bytes inputs = encode_inputs(provenance_->inputs);
     writer.put(provenance_->job), writer.put(provenance_->all_inputs);
-    writer.put_text({reinterpret_cast<const char*>(inputs.data()), inputs.size()});
+    put_inputs(writer, provenance_->inputs);
+    if (!provenance_->former_inputs.empty()) put_inputs(writer, provenance_->former_inputs);
   }
   preamble_ = std::move(writer).seal(kPartMagic, kPreambleUnit);
 }
@@ -184,8 +194,7 @@ std::optional<Layout> Layout::parse(ByteView part) {
   }
   if (const auto job = reader->get<JobId>(); job != 0) {
     const auto all_inputs = reader->get<uint64_t>();
-    const std::string inputs = reader->get_text();
-    layout.set_provenance({job, all_inputs, decode_inputs(std::as_bytes(std::span(inputs)))});
+    layout.set_provenance({job, all_inputs, get_inputs(*reader), get_inputs(*reader)});
   }
   if (order > Order::kAsAdded || layout.preamble_.size() != preamble_bytes(part)) return std::nullopt;
   return layout;

@@ -99,6 +99,7 @@ struct Provenance {
   JobId job = 0;            // that has saved it
   uint64_t all_inputs = 0;  // a digest of the members' different lists of inputs
   Inputs inputs{};          // this member's
+  Inputs former_inputs{};   // those of the other loops whose work its process had done or restored
 };
 
 class Layout {

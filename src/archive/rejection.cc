@@ -5,12 +5,31 @@
 #include "archive/names.h"
 
 namespace halyard::archive {
+namespace {
 
-std::optional<std::string> note_of_choice(const Label& label) {
-  if (label.choice == 0 || label.chosen_step == kStepOfAnotherObject) return std::nullopt;
+std::string name_of_note(const Label& label) {
   const Point parent = label.ancestry.empty() ? Point() : label.ancestry[0];
   return fmt::format("{}{:x}-{:x}-{:x}-{:x}-{:x}-{:x}-{:x}", kChoicePrefix, label.choice, label.chosen_step, label.step,
                      label.point.timeline, label.point.count, parent.timeline, parent.count);
+}
+
+}  // namespace
+
+std::optional<std::string> note_of_choice(const Label& label) {
+  if (label.choice == 0 || label.chosen_step == kStepOfAnotherObject) return std::nullopt;
+  return name_of_note(label);
+}
+
+std::string describe_two_of_a_step(std::string_view place, uint64_t step) {
+  return fmt::format(
+      "{0} holds a step {1} on two branches, and --resume-step takes the one that was chosen last, or else went "
+      "further; "
+      "to have the other, first remove the rest with 'halyard checkpoint remove --step {1} --run RUN'",
+      place, step);
+}
+
+std::string note_of_fresh_start(uint64_t choice) {
+  return name_of_note({.choice = choice, .chosen_step = kStepOfAnotherObject, .ancestry = {}});
 }
 
 std::optional<Label> latest_choice_among(std::span<const std::string> names) {
@@ -23,7 +42,7 @@ std::optional<Label> latest_choice_among(std::span<const std::string> names) {
                       .choice = number(1),
                       .chosen_step = number(2),
                       .ancestry = {{number(6), number(7)}}};
-    if (note_of_choice(label) == name && (!latest || latest->choice < label.choice)) latest = label;
+    if (name_of_note(label) == name && label.choice > (latest ? latest->choice : 0)) latest = label;
   }
   return latest;
 }

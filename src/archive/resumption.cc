@@ -170,6 +170,12 @@ void Resumer::warn_of_branches(const Label& chosen) {
     name(quest_.directory, other->label);
   if (offer_.kind != Offer::Kind::kWhole || !name("--checkpoint-dir", offer_.label))
     name("--checkpoint-dir", offer_.passed_over);
+  const auto is_twin = [&](const Held& each) {
+    return each.label && each.standing == Held::Standing::kUsable &&
+           is_on_other_branch_at_same_step(*each.label, chosen);
+  };
+  if (wish_.has_step && std::ranges::any_of(history_.held(), is_twin))
+    result_.warnings.push_back(describe_two_of_a_step(quest_.directory, chosen.step));
   if (wish_.has_step && chosen.step != wish_.step)
     result_.warnings.push_back(
         fmt::format("an earlier job has gone on from step {}, as --resume-step asks, so this one resumes from step {}",
@@ -185,19 +191,24 @@ void Resumer::begin_timeline() {
     result_.highest_count = std::max(result_.highest_count, each->point.count);
   }
   const std::optional<Label>& label = result_.label;
-  result_.timeline =
-      label ? Timeline::after(*label, wish_.job, quest_.timeline) : Timeline::afresh(wish_.job, quest_.timeline);
+  result_.timeline = label ? Timeline::after(*label, wish_.job, quest_.timeline)
+                           : Timeline::afresh(wish_.job, quest_.timeline, quest_.clock);
   result_.timeline.follow_choice(wish_.least_choice, kStepOfAnotherObject);
   // Work that takes the place of a damaged choice carries that choice on, or it would count as rejected.
   for (const Label& each : committed())
     if (!wish_.has_step && (!label || is_ancestor(*label, each)))
       result_.timeline.follow_choice(each.choice, each.chosen_step);
-  if (!label) return;
+  if (!label) {
+    result_.needs_note = places_.history && !result_.loss && wish_.least_choice > history_.highest_choice() &&
+                         !(quest_.is_inner && history_.held().empty());
+    return;
+  }
   result_.continues_offer = offer_.label && (offer_.label->point == label->point || is_ancestor(*offer_.label, *label));
-  const bool is_choice = wish_.has_step && label->job != wish_.job && label->step == wish_.step;
+  result_.is_chosen_step = wish_.has_step && label->step == wish_.step;
+  const bool is_choice = result_.is_chosen_step && label->job != wish_.job;
   if (is_choice) result_.timeline.follow_choice(std::max(highest_choice + 1, quest_.clock), wish_.step);
   result_.is_unwritten = is_choice || (!quest_.directory.empty() && !history_.has_copy_of(*label) &&
-                                       history_.is_due(*label, quest_.directory_interval));
+                                       (result_.is_chosen_step || history_.is_due(*label, quest_.directory_interval)));
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ struct Quest {
   std::string directory;  // empty if it has none
   bool is_inner = false;  // the object was made inside another's loop
   uint64_t timeline = 0;  // the id of the one that is to begin
-  uint64_t clock = 0;     // seconds; by them a choice is also above those on disks that this job does not have
+  uint64_t clock = 0;     // date_of_choice; by it a choice is also above those on disks that this job does not have
   uint64_t directory_interval = 0;  // as in History::is_due
 };
 
@@ -46,6 +46,10 @@ struct Resumption {
   std::optional<std::string> loss;  // why there is none, though one was saved
   // The state must be saved again at once: the directory lacks it, or it records the user's choice.
   bool is_unwritten = false;
+  // It is the step that the user has chosen, from which no step may be taken until it is in every place.
+  bool is_chosen_step = false;
+  // The directory must be told that a choice has made the object start afresh, since no save may follow.
+  bool needs_note = false;
   std::vector<std::string> warnings;
   Timeline timeline;
   uint64_t highest_count = 0;  // the next save's is above it

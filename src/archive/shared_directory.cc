@@ -59,7 +59,9 @@ class SharedDirectory::Protocol {
   const GapValues& gaps() const { return gaps_; }
   const Layout& restored_layout() const { return restored_layout_; }
   const NotesOfParts& restored_notes() const { return restored_notes_; }
+  const Inputs& restored_former_inputs() const { return restored_former_inputs_; }
   Bytes take_restored_tail() { return std::exchange(restored_tail_, {}); }
+  void note_fresh_start(uint64_t choice);
   void save(const Label& label, ByteView part);
   void release() {
     if (claim_) claim_->release();
@@ -116,10 +118,11 @@ class SharedDirectory::Protocol {
 
   bool may_write() { return parts_.has_gate() && (!leads() || manifests_.has_gate()) && is_open_; }
   bool is_crowded(const Label& next) const;
+  void verify(const CheckpointId& id);
   void make_room(const Label& next, bool spares_fallback);
   bool write(const Label& label, ByteView part, bool may_try_again);
   Bytes commit(const Manifest& manifest);
-  void note_choice(const Label& label) const;
+  void note_choice(uint64_t choice, const std::string& name) const;
   void withdraw_manifest(const CheckpointId& id) const;
   void withdraw_ancestors(const Label& latest, Fate fate, Bytes& gone) const;
   void note_withdrawn(ByteView gone);
@@ -137,6 +140,7 @@ class SharedDirectory::Protocol {
   GapValues gaps_;
   Layout restored_layout_;
   NotesOfParts restored_notes_;
+  Inputs restored_former_inputs_;
   Bytes restored_tail_;
 
   // These are the same at every member.
@@ -293,6 +297,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
     const std::optional<PartFile> part = open_part(manifest, options_.member, false);
     if (part && difference(part->layout(), options_.layout)) return kCutOtherwise;
     if (part) restored_layout_ = part->layout(), restored_notes_ = {{0, part->layout().notes()}};
+    if (part) restored_former_inputs_ = part->layout().provenance().former_inputs;
     return part && read(*part, options_.member, state) ? kRestored : kDamaged;
   };
   const auto worst = [](const std::vector<Outcome>& all) { return decision_of(std::ranges::min(all)); };
@@ -301,11 +306,13 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
   if (!has_recut_) return outcome == kRestored;
 
   restored_notes_.clear();
+  restored_former_inputs_.clear();
   return recut(
       rounds_, manifest.parts.size(), options_.layout, state,
       [&](size_t member, UsePart use) {
         const std::optional<PartFile> part = open_part(manifest, member, true);
         if (part) restored_layout_ = part->layout();
+        if (part) add_inputs(restored_former_inputs_, part->layout().provenance().former_inputs);
         if (part && member % rounds_.members() == rounds_.member()) restored_notes_[member] = part->layout().notes();
         return part && reading(part_path(object(), manifest.id, member), [&, &file = *part] { return file.show(use); });
       },
@@ -339,7 +346,7 @@ std::optional<Label> SharedDirectory::Protocol::restore(ByteSpan state, const Wi
 }
 
 void SharedDirectory::Protocol::save(const Label& label, ByteView part) {
-  HALYARD_ASSERT(part.size() >= options_.layout.part_bytes() - options_.layout.tail_bytes());
+  HALYARD_ASSERT(part.size() > options_.layout.state_bytes());
   if (!std::exchange(has_made_room_, true)) make_room(label, true);
   try {
     if (!write(label, part, true)) {
@@ -361,9 +368,28 @@ bool SharedDirectory::Protocol::is_crowded(const Label& next) const {
                              [&](const Held& each) { return !each.label || !is_ancestor(*each.label, next); });
 }
 
+// Collective. Members that have had their state from the hosts have read nothing here.
+void SharedDirectory::Protocol::verify(const CheckpointId& id) {
+  const auto read_share = [&] {
+    bool is_whole = false;
+    if_possible([&] {
+      const std::optional<Manifest> manifest = read_manifest(object(), id);
+      if (!manifest) return;
+      for (size_t member = rounds_.member(); member < manifest->parts.size(); member += rounds_.members())
+        if (const auto part = PartFile::open(object(), *manifest, member); !part || !part->read({})) return;
+      is_whole = true;
+    });
+    return static_cast<uint8_t>(is_whole);
+  };
+  const auto worst = [](const std::vector<uint8_t>& all) { return decision_of(std::ranges::min(all)); };
+  if (ValueReader(rounds_.run<uint8_t>(read_share, worst)).get<uint8_t>()) verified_ = id;
+}
+
 // Collective. An earlier writer may have died before its commit, or before it had removed the third checkpoint. What it
 // left goes before any member writes, so that room for three is enough.
 void SharedDirectory::Protocol::make_room(const Label& next, bool spares_fallback) {
+  if (const Held* latest = history_.nearest_ancestor_of(next); latest && !spares_fallback && latest->id != verified_)
+    verify(latest->id);
   const auto remove_manifests = [&] {
     Bytes gone;
     if (const Held* latest = history_.nearest_ancestor_of(next); latest && latest->label) {
@@ -411,7 +437,7 @@ Bytes SharedDirectory::Protocol::commit(const Manifest& manifest) {
   require_no_twin();
   manifests_.write(file_name(manifest.id, kManifestSuffix), manifest.encode());
   try {
-    note_choice(manifest.label);
+    if (const auto name = note_of_choice(manifest.label)) note_choice(manifest.label.choice, *name);
     parts_.write(file_name(manifest.id, kMarkSuffix), encode_mark(manifest.label));
   } catch (const std::system_error&) {
     if_possible([&] { withdraw_manifest(manifest.id); });
@@ -424,10 +450,17 @@ Bytes SharedDirectory::Protocol::commit(const Manifest& manifest) {
   return gone;
 }
 
-void SharedDirectory::Protocol::note_choice(const Label& label) const {
-  const std::optional<std::string> name = note_of_choice(label);
-  if (name && latest_choice_among(list_privately(object())).value_or(Label()).choice < label.choice)
-    manifests_.write(*name, {});
+void SharedDirectory::Protocol::note_choice(uint64_t choice, const std::string& name) const {
+  if (latest_choice_among(list_privately(object())).value_or(Label()).choice < choice) manifests_.write(name, {});
+}
+
+void SharedDirectory::Protocol::note_fresh_start(uint64_t choice) {
+  const auto write_note = [&] {
+    if (!manifests_.has_gate()) throw std::system_error(ENOSPC, std::generic_category());
+    note_choice(choice, note_of_fresh_start(choice));
+    return Bytes();
+  };
+  rounds_.run([] {}, failing_to("record that --resume-step or --redo has left the checkpoints in", write_note));
 }
 
 void SharedDirectory::Protocol::withdraw_manifest(const CheckpointId& id) const {
@@ -495,7 +528,9 @@ bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }
 const GapValues& SharedDirectory::gaps() const { return protocol_->gaps(); }
 const Layout& SharedDirectory::restored_layout() const { return protocol_->restored_layout(); }
 const NotesOfParts& SharedDirectory::restored_notes() const { return protocol_->restored_notes(); }
+const Inputs& SharedDirectory::restored_former_inputs() const { return protocol_->restored_former_inputs(); }
 Bytes SharedDirectory::take_restored_tail() const { return protocol_->take_restored_tail(); }
+void SharedDirectory::note_fresh_start(uint64_t choice) { protocol_->note_fresh_start(choice); }
 void SharedDirectory::save(const Label& label, ByteView part) { protocol_->save(label, part); }
 std::optional<std::string> SharedDirectory::remark_on_other_names() const {
   std::optional<std::string> remark;

@@ -81,11 +81,16 @@ class SharedDirectory {
   // The layout with which it was saved, or that of one of the parts from which it was cut.
   const Layout& restored_layout() const;
   const NotesOfParts& restored_notes() const;
+  // Of the parts that those notes are of, and of any other that this member has read.
+  const Inputs& restored_former_inputs() const;
   Bytes take_restored_tail() const;
   // As in Ownership. It is not collective, and does not throw.
   std::optional<std::string> remark_on_other_names() const;
   // The members go on from this work, so what HALYARD_SAME_WORK has said of it is kept. It is not collective.
   void accept() const;
+
+  // Collective. From now on no job takes a checkpoint that lacks that choice, unless the user chooses it again.
+  void note_fresh_start(uint64_t choice);
 
   // Writes this member's whole part, commits the checkpoint, and removes its ancestors but the nearest. It throws
   // HALYARD_NO_RESOURCES if any member cannot write. The latest checkpoint is then untouched, and a later save tries

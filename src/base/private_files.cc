@@ -164,8 +164,16 @@ std::vector<std::string> Folder::own_names() const {
   return found;
 }
 
+int open_without_hanging(int folder, const char* name, int flags) {
+  int opened = openat(folder, name, flags | O_CLOEXEC | O_NONBLOCK, 0600);
+  if (opened >= 0 || errno != EWOULDBLOCK) return opened;
+  do opened = openat(folder, name, flags | O_CLOEXEC, 0600);
+  while (opened < 0 && errno == EINTR);
+  return opened;
+}
+
 Fd Folder::open(const fs::path& name, int flags) const {
-  Fd opened(require_success(openat(get(), name.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0600)));
+  Fd opened(require_success(open_without_hanging(get(), name.c_str(), flags)));
   struct stat status {};
   require_success(fstat(opened.get(), &status));
   require_own(status.st_uid, name);

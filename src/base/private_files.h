@@ -54,4 +54,8 @@ std::vector<std::string> list_privately(const std::filesystem::path& folder);
 // Folder::open, in one of this user's folders.
 Fd open_privately(const std::filesystem::path& file, int flags);
 
+// As openat. It does not wait for a pipe's other end, but does for a lease to be given up, to which the kernel sets a
+// limit.
+int open_without_hanging(int folder, const char* name, int flags);
+
 }  // namespace halyard

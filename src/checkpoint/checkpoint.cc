@@ -148,7 +148,9 @@ Checkpoint::Start Checkpoint::begin(Use use) {
   if (storage) session_.set_stored(words.identity.result(session_, options_));
   if (storage && words.declares_inputs) options_.inputs->finish_reading(agreement, session_, words.inputs);
   if (storage) storage->set_provenance(options_.inputs->provenance(session_.launch().job));
+  if (storage) registry_.choices.match_listed_name(words.wish, stored_object(), agent.settings());
   if (storage) storage->set_wish(words.wish);
+  if (storage) catch_up_ = std::make_unique<CatchUp>(registry_.catch_ups, session_, *storage, present_step_);
   if (storage) storage_ = std::move(storage);
   are_inputs_declared_ = words.declares_inputs != 0;
   is_symmetric_ = words.is_symmetric != 0;
@@ -213,7 +215,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     else if (rehearsal_ && is_symmetric_)
       start_save(step, Reason::kLook);
     if (rehearsal_) rehearsal_->after({step}, [&] { finish_save(); });
-    seat_->stand_if_due();
+    seat_->stand_if_due([&](uint64_t awaited) { return registry_.catch_ups.finish_for(awaited); });
   });
   if (is_new_step) session_.agent().waits().note_success();
   if (is_due) report_failed_save();
@@ -240,6 +242,7 @@ Duration Checkpoint::copy_state() {
   if (pacer_ && copy_time_ > 0s &&
       Duration(pacer_->schedule().timings(now()).cost) > kCostInPausesForVolumes * copy_time_)
     memory_.compress_thoroughly();
+  storage_->set_former_inputs(registry_.former_inputs.beside(options_.inputs->provenance(0).inputs));
   storage_->take_snapshot(memory_, levels_.turn_to_save(outcome_.reason == Reason::kMove), files_.notes_bytes());
   return thread_processor_time() - began;
 }
@@ -251,6 +254,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
   refuse_lone_mpi();  // whose state no later job may resume
   outcome_ = {.step = step,
               .distance = storage_->odometer().distance(),
+              .choice = registry_.choices.latest(),
               .reason = reason,
               .is_periodic = is_periodic,
               .follows_cheap = outcome_.saved.has_skipped_directory};
@@ -266,10 +270,13 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
   if (!meets && reason == Reason::kUsual) copy_time_ = copy_state();
   const uint64_t position = mix(calls_, step);
   const uint64_t siblings = reason == Reason::kMove ? seat_->digest_of_siblings(move) : 0;
+  const bool may_be_catching_up = catch_up_->decline();
   is_task_saving_ = true;
   task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-save", [=, this] {
     const ScopedSpan whole(session_.agent().recorder(), Span::Kind::kSaveInBackground, step);
+    if (may_be_catching_up) catch_up_->join();
     complete_save(position, siblings, meets);
+    catch_up_->begin();
     is_task_saving_ = false;
   });
   is_saving_ = true;
@@ -283,18 +290,20 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
 // On the background thread. Nothing leaves any member until all are known to have a good snapshot of one step.
 void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets) {
   const SnapshotBarrier::Outcome met = meets ? barrier_->meet() : SnapshotBarrier::Outcome();
+  catch_up_->join();
   FileSave& files = files_.save();
   if (const OwnWork work(session_); outcome_.reason != Reason::kLook) files.complete([&] { session_.check(); });
   const uint64_t warner = files.warning.empty() ? 0 : ~static_cast<uint64_t>(group().members().self());
   struct {
     Unanimous position, siblings;
     SnapshotBarrier::Outcome barrier;
-    uint64_t distance, flush_error, first_warner, is_asked;
+    uint64_t distance, choice, flush_error, first_warner, is_asked;
     RecutVote::Words recut;
   } vote{Unanimous(position),
          Unanimous(siblings),
          met,
          outcome_.distance,
+         outcome_.choice,
          static_cast<uint64_t>(files.error),
          warner,
          !outcome_.is_periodic,
@@ -308,6 +317,8 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   outcome_.have_same_siblings = vote.siblings.holds();
   if (rehearsal_ && meets && is_symmetric_) rehearsal_->note({outcome_.step}, outcome_.has_missed_barrier);
   if (outcome_.reason == Reason::kLook) return;
+  registry_.choices.note(vote.choice);
+  storage_->carry_choice(vote.choice);
   recut_vote_.judge_growth(vote.recut, outcome_.reason != Reason::kAgain);
   recut_vote_.tell_launcher(vote.recut);
 
@@ -400,6 +411,7 @@ void Checkpoint::finish() {
     files_.finish(options_.place.names == 0);
     if (rehearsal_) rehearsal_->look(), rehearsal_->note(kEnd);
     barrier(group());
+    catch_up_->ask();
     if (rehearsal_) rehearsal_->before(kEnd, false, [] {}), rehearsal_->after(kEnd, [] {});
   });
   registry_.identities.finish_loop();
@@ -426,11 +438,16 @@ void Checkpoint::stop() {
 void Checkpoint::close(Work work) {
   if (!storage_) return;
   const bool was_broken = session_.is_broken();
-  const std::optional<Error> error = is_open() ? error_of([&] { finish_save(); }) : std::nullopt;
+  const std::optional<Error> error = error_of([&] {
+    if (is_open()) finish_save();
+    if (work == Work::kUnfinished || was_broken) return;
+    if (std::optional<Error> missed = catch_up_->finish()) save_error_ = std::move(missed);
+  });
   stop();
   if (!is_incarnation_over(session_.agent())) {
     const OwnWork own_work(session_);
     task_.reset();
+    catch_up_.reset();
     const bool is_done = work != Work::kUnfinished && !was_broken && !error;
     if (is_done && work == Work::kDoneAndDestroyed) storage_->forget();
     if (is_done || !session_.launch().restarts) storage_->release_directory();

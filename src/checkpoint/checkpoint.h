@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/files/loop_files.h"
+#include "checkpoint/former_inputs.h"
 #include "checkpoint/moves.h"
 #include "checkpoint/pacer.h"
 #include "checkpoint/placement.h"
@@ -10,6 +11,7 @@
 #include "checkpoint/snapshot_barrier.h"
 #include "checkpoint/state/kept_memory.h"
 #include "checkpoint/state/level_watch.h"
+#include "checkpoint/storage/catch_up.h"
 #include "checkpoint/storage/storage.h"
 #include "status/step_clock.h"
 
@@ -19,6 +21,8 @@ namespace halyard::checkpoint {
 struct Registry {
   Identities identities;
   Choices choices;
+  FormerInputs former_inputs;
+  CatchUps catch_ups;
   Moves moves;
   Placement placement;
   SnapshotBarriers barriers;
@@ -75,6 +79,7 @@ class Checkpoint {
   struct Outcome {
     uint64_t step = 0;
     uint64_t distance = 0;
+    uint64_t choice = 0;  // the latest that this process has met
     Reason reason = Reason::kUsual;
     bool is_periodic = false;    // neither the program nor a move has asked for it
     bool follows_cheap = false;  // the one before has skipped the directory
@@ -131,6 +136,7 @@ class Checkpoint {
 
   // From the first restore on.
   std::unique_ptr<Storage> storage_;
+  std::unique_ptr<CatchUp> catch_up_;
   std::unique_ptr<SnapshotBarrier> barrier_;
   std::unique_ptr<Moves::Seat> seat_;  // until its loop ends
   std::unique_ptr<Pacer> pacer_;

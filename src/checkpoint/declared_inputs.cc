@@ -132,6 +132,18 @@ void read_in_teams(Agreement& agreement, const Session& session, std::span<Share
 
 }  // namespace
 
+void read_inputs(Agreement& agreement, const Session& session, std::span<Input> inputs) {
+  std::vector<SharedReading> readings;
+  agreement.attempt([&] { readings = read_alone(inputs, session.agent().settings()); });
+  uint64_t most = readings.size();
+  agreement.maximum(most);
+  if (most > 0) read_in_teams(agreement, session, readings, most);
+}
+
+bool was_changed_since_the_start(const Input& input) {
+  return error_of([&] { require_unchanged_since_the_start(input); }).has_value();
+}
+
 DeclaredInputs::DeclaredInputs(const Settings& settings, const DeclaredInputs* outer) {
   if (outer) *this = *outer, all_inputs_ = 0;
   for (const std::string& path : settings.inputs) note(path);
@@ -168,11 +180,7 @@ void DeclaredInputs::finish_reading(Agreement& agreement, const Session& session
   if (vote.needs_others) {
     const Settings& settings = session.agent().settings();
     const OwnWork work(session);
-    std::vector<SharedReading> readings;
-    agreement.attempt([&] { readings = read_alone(std::span(inputs_).subspan(known_), settings); });
-    uint64_t most = readings.size();
-    agreement.maximum(most);
-    if (most > 0) read_in_teams(agreement, session, readings, most);
+    read_inputs(agreement, session, std::span(inputs_).subspan(known_));
     agreement.attempt([&] { vote.lists = check_what_was_read(settings); });
     agreement.maximum(vote.lists);
   }

@@ -12,6 +12,11 @@ namespace halyard::checkpoint {
 class Agreement;
 class Session;
 
+// Collective. Fills in their sizes and digests. Members that name one large file each read a share of it.
+void read_inputs(Agreement& agreement, const Session& session, std::span<archive::Input> inputs);
+// Of this process. It does not throw.
+bool was_changed_since_the_start(const archive::Input& input);
+
 class DeclaredInputs {
  public:
   // `outer` is that of the innermost loop around the object, if any, which has read its inputs already.

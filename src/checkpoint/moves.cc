@@ -127,7 +127,7 @@ bool Moves::Seat::awaits_a_save() const {
   return have_same_siblings_ && std::ranges::any_of(moves_.objects_, is_saving);
 }
 
-void Moves::Seat::stand_if_due() {
+void Moves::Seat::stand_if_due(FunctionRef<bool(uint64_t move)> have_others_written) {
   if (!is_due_) return;
   std::unique_lock lock(moves_.mutex_);
   const uint64_t move = self_->saved_for;
@@ -145,7 +145,7 @@ void Moves::Seat::stand_if_due() {
     if (has_reported) leave_if_job_has_ended(session);  // until then, that could cut a save short
     session.check();
     give_mpi_a_turn();
-    if (has_reported || awaits_a_save() || !moves_.are_all_standing(move)) continue;
+    if (has_reported || awaits_a_save() || !moves_.are_all_standing(move) || !have_others_written(move)) continue;
     report_standing(session.agent(), move);
     has_reported = true;
   }

@@ -47,7 +47,7 @@ class Moves {
     void on_saved(uint64_t move, bool enlists_siblings);
     // Stands still if the object has saved for a move, and the thread has no other to save first. It returns if the
     // move is called off, and throws when the incarnation ends.
-    void stand_if_due();
+    void stand_if_due(FunctionRef<bool(uint64_t move)> have_others_written);
 
    private:
     bool is_beside(const Object& other) const;  // with the same thread and members

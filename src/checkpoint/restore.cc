@@ -12,10 +12,10 @@ bool has_other_homes(const archive::Layout& found, const Storage& storage) {
 // Of what this member's store has given it, before the members choose. A directory may have a better checkpoint, and a
 // process that rejoins must look at its memory.
 Storage::Concerns concerns_of(const Storage::Loaded& found, const Storage& storage, const Options& options,
-                              const Settings& settings) {
+                              const Settings& settings, const FormerInputs& former) {
   const bool is_routine = found.state && found.layout && !found.needs_recut && options.directory.empty() &&
                           !settings.will_rejoin && !has_other_homes(*found.layout, storage) &&
-                          Resumption::is_beyond_doubt(found, storage.layout().provenance());
+                          Resumption::is_beyond_doubt(found, storage.layout().provenance(), former);
   if (!is_routine) return {};
   return {.may_be_refused = false, .has_files = LoopFiles::names_any(found.notes)};
 }
@@ -43,8 +43,11 @@ void Checkpoint::Restore::run() {
 void Checkpoint::Restore::load() {
   const auto work = [&object = object_] {
     Storage& storage = *object.storage_;
+    object.catch_up_->decline();
+    object.catch_up_->join();
     object.loaded_ = storage.load([&](const Storage::Loaded& found) {
-      return concerns_of(found, storage, object.options_, object.session_.agent().settings());
+      return concerns_of(found, storage, object.options_, object.session_.agent().settings(),
+                         object.registry_.former_inputs);
     });
   };
   memory_.note_change_of_all();  // a restore writes to the state, and may read a file into the spare snapshot
@@ -114,6 +117,9 @@ void Checkpoint::Restore::follow_placement(const archive::Layout& found) {
 void Checkpoint::Restore::judge() {
   const auto [may_be_refused, has_files] = loaded_.concerns;
   if (may_be_refused) agreement_.attempt([&] { resumption_.judge(loaded_, saver_); });
+  if (may_be_refused)
+    loaded_.former_inputs =
+        resumption_.judge_former_inputs(loaded_, saver_, object_.registry_.former_inputs, agreement_);
   object_.files_.compare(agreement_, loaded_.notes, !loaded_.recut.empty(),
                          loaded_.label && loaded_.label->job == session_.launch().job);
   if (may_be_refused || has_files) agreement_.maximum_of_each({});
@@ -128,6 +134,9 @@ void Checkpoint::Restore::take_over() {
   object_.levels_.on_restored(storage_.earlier_exchanges(), loaded_.step,
                               loaded_.state && loaded_.layout ? loaded_.layout->turn() : 0,
                               world_incarnation == 0 && loaded_.origin == HALYARD_ORIGIN_DIRECTORY);
+  FormerInputs& former = object_.registry_.former_inputs;
+  if (takes_state()) former.add_restored(loaded_.former_inputs);
+  former.add_declared(storage_.layout().provenance().inputs, session_.agent().settings());
   LoopFiles& files = object_.files_;
   agreement_.attempt([&] {
     if (takes_state())
@@ -184,9 +193,25 @@ void Checkpoint::Restore::accept() {
 // Collective, if the state is not yet kept where a restart or a later job would look for it.
 void Checkpoint::Restore::save_again() {
   Checkpoint& object = object_;
-  if (loaded_.is_unwritten) object.in_session([&] { object.start_save(loaded_.step, Reason::kAgain); });
-  if (has_grown_from_one_) object.in_session([&] { object.finish_save(); });
-  if (saves_start()) object.in_session([&] { object.start_save(0, Reason::kInitialState), object.finish_save(); });
+  if (!saves_start() && !loaded_.is_unwritten) return object.in_session([&] { object.catch_up_->begin(); });
+  const bool is_initial = saves_start() || loaded_.origin == HALYARD_ORIGIN_START;
+  object.in_session([&] {
+    object.start_save(is_initial ? 0 : loaded_.step, is_initial ? Reason::kInitialState : Reason::kAgain);
+    if (is_initial || has_grown_from_one_ || loaded_.records_choice) object.finish_save();
+    if (loaded_.records_choice) require_recorded_choice();
+  });
+}
+
+// Collective. A job that went on would seem to have left the other branch, which the next one would then take.
+void Checkpoint::Restore::require_recorded_choice() {
+  const Storage::Saved& saved = object_.outcome_.saved;
+  if (saved.is_where_wanted() && !saved.lacks_disks) return;
+  session_.agent().bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
+  agreement_.wait_until_all_know();
+  fail(HALYARD_NO_RESOURCES,
+       "--resume-step cannot record that step {} is chosen: {}; put that right, as with 'halyard checkpoint remove' if "
+       "a disk is full, and give the option again",
+       loaded_.step, saved.error ? saved.error->what() : "it could not be written to --checkpoint-dir");
 }
 
 }  // namespace halyard::checkpoint

@@ -33,6 +33,7 @@ class Checkpoint::Restore {
   void take_state();
   void accept();
   void save_again();
+  void require_recorded_choice();
 
   Checkpoint& object_;
   Session& session_ = object_.session_;

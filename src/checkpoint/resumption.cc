@@ -6,6 +6,8 @@
 #include <map>
 
 #include "archive/finish_marks.h"
+#include "checkpoint/session/agreement.h"
+#include "checkpoint/session/own_work.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -40,14 +42,42 @@ class MarksAtExit {
 }  // namespace
 
 Resumption::Vote Resumption::Vote::of(const Storage::Loaded& loaded) {
-  if (!loaded.layout) return {};
-  return {true, loaded.layout->provenance().job, loaded.layout->provenance().all_inputs};
+  const archive::Provenance saved = loaded.layout ? loaded.layout->provenance() : archive::Provenance();
+  return {loaded.layout.has_value(), saved.job, saved.all_inputs, !loaded.former_inputs.empty()};
 }
 
-bool Resumption::is_beyond_doubt(const Storage::Loaded& loaded, const archive::Provenance& own) {
+bool Resumption::is_beyond_doubt(const Storage::Loaded& loaded, const archive::Provenance& own,
+                                 const FormerInputs& former) {
   if (!loaded.layout || loaded.is_from_files || !loaded.recut.empty()) return false;
   const archive::Provenance saved = loaded.layout->provenance();
-  return saved.job == own.job && !archive::difference(saved.inputs, own.inputs);
+  return saved.job == own.job && !archive::difference(saved.inputs, own.inputs) &&
+         !former.contradicts(loaded.former_inputs);
+}
+
+// A script may run one program twice in a job.
+bool Resumption::is_of_earlier_run(const Storage::Loaded& loaded, const Vote& found) const {
+  return found.job != own_.job || (world_incarnation == 0 && loaded.is_from_files);
+}
+
+void Resumption::object_to_input(const Storage::Loaded& loaded, const Vote& found, const std::string& words) const {
+  const std::string finding = fmt::format("the checkpoint of step {} {}", loaded.step, words);
+  if (!is_of_earlier_run(loaded, found))
+    fail(HALYARD_MISMATCH, "{}; it was changed while the job ran, so put it back, or start afresh", finding);
+  if (!session_.stored().is_same_work) fail(HALYARD_MISMATCH, "{}. {}", finding, archive::kCureForOtherInput);
+  session_.warn(finding + "; HALYARD_SAME_WORK lets it go on");
+}
+
+// A restart reads none of them again, as a calm run would not.
+archive::Inputs Resumption::judge_former_inputs(const Storage::Loaded& loaded, const Vote& found,
+                                                const FormerInputs& former, Agreement& agreement) const {
+  if (!found.has_former_inputs) return {};
+  const OwnWork work(session_);
+  archive::Inputs present =
+      former.present_state_of(loaded.former_inputs, is_of_earlier_run(loaded, found), agreement, session_);
+  agreement.attempt([&] {
+    if (const auto words = former.difference(loaded.former_inputs, present)) object_to_input(loaded, found, *words);
+  });
+  return present;
 }
 
 void Resumption::judge(const Storage::Loaded& loaded, const Vote& found) {
@@ -57,18 +87,15 @@ void Resumption::judge(const Storage::Loaded& loaded, const Vote& found) {
   const auto refuse = [&](const std::string& words) {
     fail(HALYARD_MISMATCH, "the checkpoint of step {} {}", loaded.step, words);
   };
-  // A script may run one program twice in a job.
-  const bool is_earlier = found.job != own_.job || (world_incarnation == 0 && loaded.is_from_files);
+  const bool is_earlier = is_of_earlier_run(loaded, found);
   if (found.all_inputs != 0) {
     const auto words = other_input({found.job, found.all_inputs, saved.inputs}, !loaded.recut.empty());
-    if (words && !is_earlier) refuse(*words + "; it was changed while the job ran, so put it back, or start afresh");
-    if (words && !is_same_work) refuse(fmt::format("{}. {}", *words, archive::kCureForOtherInput));
-    if (words)
-      session_.warn(fmt::format("the checkpoint of step {} {}; HALYARD_SAME_WORK lets it go on", loaded.step, *words));
+    if (words) object_to_input(loaded, found, *words);
   }
   const bool has_no_input = are_inputs_declared_ && own_.all_inputs == 0;
   if (is_earlier && found.all_inputs == 0 && !has_no_input) unchecked_saver_ = found.job, step_ = loaded.step;
-  if (unchecked_saver_ && !is_same_work && !session_.stored().command.is_described && is_finished())
+  if (unchecked_saver_ && !is_same_work && !session_.stored().command.is_described &&
+      (loaded.is_finished || is_finished()))
     refuse(
         "is of a job that has finished, and nothing shows that the input is still the same. To start afresh, "
         "empty the directory or give another. To go on from it, run this with HALYARD_SAME_WORK=on. A job that "
@@ -79,6 +106,11 @@ void Resumption::judge(const Storage::Loaded& loaded, const Vote& found) {
 std::optional<std::string> Resumption::other_input(const archive::Provenance& saved, bool is_recut) const {
   std::optional<std::string> words = archive::difference(saved.inputs, own_.inputs);
   if (!is_recut) return words;
+  // The digest of all the lists does not say which path had which contents.
+  for (const archive::Input& present : own_.inputs)
+    if (const auto same = std::ranges::find(saved.inputs, present.path, &archive::Input::path);
+        same != saved.inputs.end())
+      if (std::optional<std::string> change = archive::difference({*same}, {present})) return change;
   if (saved.all_inputs == own_.all_inputs) return std::nullopt;
   if (words) return words;
   if (saved.all_inputs == archive::digest_of_inputs(saved.inputs))

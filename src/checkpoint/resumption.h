@@ -5,6 +5,7 @@
 // restored with a note.
 #pragma once
 
+#include "checkpoint/former_inputs.h"
 #include "checkpoint/storage/storage.h"
 
 namespace halyard::checkpoint {
@@ -19,17 +20,23 @@ class Resumption {
   struct Vote {
     static Vote of(const Storage::Loaded& loaded);
 
-    uint64_t exists, job, all_inputs;
+    uint64_t exists, job, all_inputs, has_former_inputs;
   };
   // If that holds at every member, `judge` has nothing to do.
-  static bool is_beyond_doubt(const Storage::Loaded& loaded, const archive::Provenance& own);
+  static bool is_beyond_doubt(const Storage::Loaded& loaded, const archive::Provenance& own,
+                              const FormerInputs& former);
   // Before any memory is changed. Throws if this member refuses the checkpoint.
   void judge(const Storage::Loaded& loaded, const Vote& found);
+  // Collective, and likewise. Returns those inputs as they are now.
+  archive::Inputs judge_former_inputs(const Storage::Loaded& loaded, const Vote& found, const FormerInputs& former,
+                                      Agreement& agreement) const;
   // Once every member goes on, from that or afresh.
   void accept() const;
 
  private:
   std::optional<std::string> other_input(const archive::Provenance& saved, bool is_recut) const;
+  bool is_of_earlier_run(const Storage::Loaded& loaded, const Vote& found) const;
+  void object_to_input(const Storage::Loaded& loaded, const Vote& found, const std::string& words) const;
   bool is_finished() const;
   void mark_at_end(JobId saver) const;
 

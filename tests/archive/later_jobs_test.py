@@ -183,6 +183,9 @@ class FullDisks(Test):
     def test_one_with_no_room_for_a_folder_is_still_read(self) -> None:
         disk = self.mount("a")
         self.leave_unfinished(["a/saved"])
+        inner = next(disk.rglob("*step-4*")).name.split("-")[1]
+        for older in list(disk.rglob(f"*{inner}*step-2*")):  # which the job would remove for room
+            older.unlink()
         self.fill(disk)
         said = self.run_job(["a/saved"], success=False)
         self.assert_resumes(said)

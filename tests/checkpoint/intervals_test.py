@@ -33,10 +33,10 @@ class DirectoryInterval(Test):
     def steps_in_directory(self) -> set[int]:
         return {int(re.findall(r"-step-(\d+)", path)[-1]) for path in self.files()}
 
-    def test_it_gets_the_first_and_each_multiple_and_a_new_job_resumes_from_that(self) -> None:
+    def test_it_gets_the_first_and_each_multiple_and_the_last_and_a_new_job_resumes_from_that(self) -> None:
         self.assertEqual(self.lines(self.start()), ["from 0", "written 2", "written 10", "written 20", "result 325"])
-        self.assertEqual(self.steps_in_directory(), {10, 20})
-        self.assertEqual(self.lines(self.start()), ["from 20", "result 325"])
+        self.assertEqual(self.steps_in_directory(), {20, 24})
+        self.assertEqual(self.lines(self.start()), ["from 24", "result 325"])
 
     def test_a_restart_takes_the_latest_from_memory_and_writes_nothing_early(self) -> None:
         self.assertEqual(self.lines(self.start(options="--restarts 1", DIE=15)),

@@ -4,6 +4,7 @@
 #include <sstream>
 #include <thread>
 
+#include "archive/label.h"
 #include "base/digest.h"
 #include "base/settings.h"
 #include "base/text.h"
@@ -86,15 +87,12 @@ void add_task_options(CLI::App& run, JobOptions& options) {
       ->needs("--tasks");
 }
 
-// Choices are dated in whole seconds, and this one must be later than that of a job which has only just ended.
 void date_redo(JobOptions& options) {
   if (options.redo.empty()) return;
   for (const auto& [first, last] : options.redo)
     if (last >= options.tasks)
       fail(HALYARD_INVALID_ARGUMENT, "--redo names task {}, but the last is {}", last, options.tasks - 1);
-  const auto date = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now());
-  std::this_thread::sleep_until(date);
-  options.redone_at = date.time_since_epoch().count();
+  options.redone_at = archive::date_of_choice();
 }
 
 // The arguments that each machine's launcher is to have as they were given.

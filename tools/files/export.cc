@@ -42,6 +42,12 @@ std::map<std::string, size_t> levels_in(const Layout& layout) {
   return levels;
 }
 
+// Steps may count down through zero, as in halyard_grid_bind_step.
+int64_t level_at(uint64_t step, size_t levels) {
+  const auto count = static_cast<int64_t>(levels);
+  return (static_cast<int64_t>(step) % count + count) % count;
+}
+
 // By the names that a user gives. A halyard.Levels called u has u[0] and so on, and u itself is that of the step.
 std::map<std::string, SavedField> fields_in(const Layout& layout, uint64_t step) {
   std::map<std::string, std::vector<SavedField>> entries;
@@ -64,7 +70,7 @@ std::map<std::string, SavedField> fields_in(const Layout& layout, uint64_t step)
     for (size_t index = 0; index < all.size(); ++index)
       fields.emplace(all.size() == 1 ? name : fmt::format("{}/{}", name, index), all[index]);
   for (const auto& [name, count] : levels_in(layout))
-    if (const auto level = fields.find(fmt::format("{}[{}]", name, step % count)); level != fields.end())
+    if (const auto level = fields.find(fmt::format("{}[{}]", name, level_at(step, count))); level != fields.end())
       fields.emplace(name, level->second);
   return fields;
 }

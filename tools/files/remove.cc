@@ -48,8 +48,11 @@ size_t carry_out(const Removal& order, const std::vector<Doomed>& doomed) {
     fmt::print("{} step {} of '{}', run {}, in {} files: {}\n", order.is_confirmed ? "removing" : "would remove",
                found.id.step, object, found.id.run, found.files.size(), standing.text());
     if (!order.is_confirmed) continue;
-    for (const std::filesystem::path& file : found.files)
-      archive::remove_file(Folder::reach_own(file.parent_path()), file.filename());
+    for (const std::filesystem::path& file : found.files) {
+      const Folder folder = Folder::reach_own(file.parent_path());
+      archive::remove_file(folder, file.filename());
+      folder.sync();  // or a loss of power would bring it back
+    }
   }
   return doomed.size();
 }

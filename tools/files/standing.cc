@@ -16,19 +16,21 @@ bool have_one_command(const Found& one, const Found& other) {
          (are_known ? one.outer == other.outer && !difference(other.command, one.command) : one.words == other.words);
 }
 
-// A job may be unable to take what another number of members has saved, unless it descends from such a one.
+// A job may be unable to take what another number of members has saved, unless it descends from such a one. It never
+// takes a smaller group's from a job of another size.
 bool could_replace(const Found& one, const Found& other) {
   const bool has_one_start = one.label.value().work == other.label.value().work;
   if (other.members == 0) return has_one_start;  // only its label is left
   if (one.inputs != 0 && other.inputs != 0 && one.inputs != other.inputs) return false;
+  if (one.job_ranks != other.job_ranks) return false;
   return have_one_command(one, other) && (one.members == other.members || has_one_start);
 }
 
-// Whether the user has chosen `winner`, or it surely holds more work and can be restored.
+// Whether `winner` can be restored, and the user has chosen it, or it surely holds more work.
 bool makes_needless(const Found& winner, const Found& other) {
   const archive::Label &won = winner.label.value(), &lost = other.label.value();
-  if (!could_replace(winner, other)) return false;
-  return won.choice > lost.choice || (!winner.needs_other_disks && (won.work == lost.work || !has_guessed_start(won)));
+  if (!could_replace(winner, other) || winner.needs_other_disks) return false;
+  return won.choice > lost.choice || won.work == lost.work || !has_guessed_start(won);
 }
 
 // One of which only the label is left may be any command's.

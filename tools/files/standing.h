@@ -19,6 +19,7 @@ struct Found {
   uint64_t outer = 0;   // as in archive::Manifest
   uint64_t inputs = 0;  // as archive::Provenance::all_inputs, or 0 if no part here shows them
   size_t members = 0;
+  size_t job_ranks = 0;                        // 0 if the members are the whole job, or its size does not matter
   bool is_usable = false;                      // it was committed, and nothing that this place should have is amiss
   bool needs_other_disks = false;              // which may be gone
   std::vector<std::filesystem::path> files{};  // those that say that it was committed come last

@@ -6,11 +6,13 @@
 
 #include "archive/durable_files.h"
 #include "archive/inventory.h"
+#include "archive/names.h"
 #include "archive/patience.h"
 #include "checkpoint/state/field_codec.h"
 #include "checkpoint/state/state_functions.h"
 #include "files/report.h"
 #include "launcher/store/choice_notes.h"
+#include "launcher/store/directory.h"
 #include "launcher/store/old_format.h"
 #include "launcher/store/task_ledger.h"
 
@@ -105,6 +107,7 @@ Found as_found(const Share& share, std::span<const std::filesystem::path> unknow
               .words = own.words,
               .inputs = share.inputs,
               .members = own.members,
+              .job_ranks = std::cmp_equal(own.members, own.world_ranks) ? 0 : static_cast<size_t>(own.world_ranks),
               .needs_other_disks = share.parts.size() < own.members,
               .files = share.paths,
               .was_committed = share.receipt.has_value()};
@@ -171,12 +174,12 @@ std::optional<archive::Layout> read_stored_part(const std::filesystem::path& pat
 std::vector<std::filesystem::path> files_in_stores(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> files;
   for (const std::string& name : names_in(directory))
-    if (name.starts_with(store::kFolderPrefix))
+    if (store::Directory::is_launchers_folder(name))
       std::ranges::move(store::files_in_folder(directory / name), std::back_inserter(files));
   return files;
 }
 
-std::string name_in_stores(const store::CheckpointId& id) { return fmt::format("{}-{:016x}", id.world, id.object); }
+std::string name_in_stores(const store::CheckpointId& id) { return archive::name_on_local_disks(id.world, id.object); }
 
 bool stores_wait_for_upgrade(const std::filesystem::path& directory) {
   const auto is_old = [](const std::filesystem::path& path) {
@@ -223,7 +226,7 @@ void report_stores(const std::filesystem::path& directory, Depth depth, Tally& t
     found.faults.push_back(path.string() + " is damaged");
   if (found.shares.empty() && found.faults.empty()) return;
   for (const std::string& name : names_in(directory))
-    if (name.starts_with(store::kFolderPrefix)) add_missing_files(directory / name, found);
+    if (store::Directory::is_launchers_folder(name)) add_missing_files(directory / name, found);
   fmt::print("the launchers' stores, as far as this disk shows\n");
   for (const auto& [share, standing] : by_standing(found)) {
     const store::Checkpoint& own = share->checkpoint;

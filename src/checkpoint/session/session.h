@@ -59,7 +59,7 @@ bool is_incarnation_over(const Agent& agent);
 void await_end_of_former_ranks(const Agent& agent);
 
 // Messages of one topic between two members stay in order, and topics are independent of each other.
-enum class Topic : uint64_t { kPoll, kSave, kRecut };
+enum class Topic : uint64_t { kPoll, kSave, kRecut, kCatchUp };
 
 // One background thread's use of a session. It waits by sleeping, so that it never takes the event loop or a core from
 // the exchange. It becomes urgent while the program is waiting for it, and then waits as any call does.

@@ -6,9 +6,10 @@
 namespace halyard::checkpoint {
 namespace {
 
-// A step of several sweeps exchanges every level, but not each as often.
+// A step of several sweeps exchanges every level, but not each as often. Fields that share a note also share its tally,
+// in which those that have kept their arrays cancel out.
 bool are_swapped(const ExchangeNote& one, const ExchangeNote& other, size_t field) {
-  if (one.arrays[field] == other.arrays[field]) return have_traded_places(one.tallies[field], other.tallies[field]);
+  if (have_traded_places(one.tallies[field], other.tallies[field])) return true;
   return one.arrays[field] != 0 && other.arrays[field] != 0 && (one.arrays[field] & other.arrays[field]) == 0;
 }
 

@@ -1,12 +1,14 @@
 // What the user's HALYARD_RESUME_STEP asks of each checkpoint object, and what follows for the objects after it.
 //
 // The loops inside a chosen one, and after it, have checkpoints that were computed on the branch which the user has
-// left. So they take only those that were saved since the choice, and hand it on in their own labels.
+// left. So they take only those that were saved since the choice, and every label that the process
+// writes from then on carries it, whichever object's it is.
 #pragma once
 
 #include <mutex>
 
 #include "archive/rule.h"
+#include "base/ids.h"
 #include "base/settings.h"
 #include "checkpoint/session/identity.h"
 
@@ -14,8 +16,11 @@ namespace halyard::checkpoint {
 
 // A maximum over the members makes theirs one.
 struct WishVote {
-  uint64_t has_step = 0;
-  uint64_t step = 0;
+  archive::Wish wish(JobId job) const;
+
+  uint64_t has_named_step = 0, named_step = 0;
+  // A step with no name is for an object before which no member has had any.
+  uint64_t has_bare_step = 0, bare_step = 0, follows_an_object = 0;
   uint64_t least_choice = 0;
   uint64_t is_unnamed = 0;  // the setting names other objects, and has met none of them yet
 };
@@ -25,10 +30,13 @@ class Choices {
  public:
   // For an object's first restore.
   WishVote wish_for(const Options& options, const Settings& settings);
+  // After the vote. On a local disk, `halyard checkpoint list` knows an object only by the digest of its identity.
+  void match_listed_name(WishVote& vote, uint64_t stored_object, const Settings& settings);
   void note(uint64_t choice);
+  uint64_t latest() const;
 
  private:
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   bool has_met_object_ = false;
   uint64_t latest_ = 0;
 };

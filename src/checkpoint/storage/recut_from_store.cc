@@ -29,6 +29,7 @@ void Storage::recut_from_store(Loaded& loaded) {
   restored_file_ = {};
   loaded.part = {};
   loaded.notes.clear();
+  loaded.former_inputs.clear();
   loaded.buffer = PrivatePages::huge(layout_.state_bytes());
   loaded.state = loaded.recut = loaded.buffer.span().first(layout_.state_bytes());
   Loaded part;
@@ -39,6 +40,7 @@ void Storage::recut_from_store(Loaded& loaded) {
     part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
     if (!part.state || !part.layout || part.count != loaded.count) return false;
     loaded.notes[member] = part.layout->notes();
+    archive::add_inputs(loaded.former_inputs, part.former_inputs);
     const size_t start = part.layout->preamble().size();
     archive::SavedState saved = part.part.from(start);
     if (part.part_bytes >= part.layout->part_bytes()) return use(*part.layout, saved), true;

@@ -4,6 +4,7 @@
 
 #include "archive/inventory.h"
 #include "archive/patience.h"
+#include "archive/rejection.h"
 #include "base/threads.h"
 #include "checkpoint/session/thresholds.h"
 #include "codec/kernels.h"
@@ -57,7 +58,7 @@ std::optional<Error> shared_error_of(FunctionRef<void()> work) {
 }  // namespace
 
 void Storage::set_wish(const WishVote& vote) {
-  wish_ = {session_.launch().job, vote.has_step, vote.step, vote.least_choice};
+  wish_ = vote.wish(session_.launch().job);
   is_unnamed_ = vote.is_unnamed != 0;
 }
 
@@ -112,6 +113,7 @@ void Storage::find(Loaded& loaded, ConcernsOf concerns_of) {
   };
   const auto read = [&](const archive::Rival& rival) { return read_directory(loaded, rival); };
   const archive::SharedDirectory* files = directory_.files();
+  if (files) wish_.least_choice = std::max(wish_.least_choice, least_choice_after(files->history().noted_choice()));
   const archive::Quest quest{wish_,
                              options_.full_name(),
                              options_.directory,
@@ -173,6 +175,7 @@ std::optional<archive::Label> Storage::read_directory(Loaded& loaded, const arch
   loaded.gaps = directory_.files()->gaps();
   loaded.layout = directory_.files()->restored_layout();
   loaded.notes = directory_.files()->restored_notes();
+  loaded.former_inputs = directory_.files()->restored_former_inputs();
   loaded.tail = directory_.files()->take_restored_tail();
   return label;
 }
@@ -186,8 +189,12 @@ void Storage::go_on_from(const archive::Resumption& resumption, Loaded& loaded) 
   count_ = std::max(count_, resumption.highest_count);
   loaded.continues_store = resumption.continues_offer;
   if (resumption.loss) loaded = {.origin = HALYARD_ORIGIN_LOST, .loss = *resumption.loss};
+  loaded.records_choice = resumption.is_chosen_step && (resumption.is_unwritten || loaded.is_unwritten);
   loaded.is_unwritten = resumption.is_unwritten || (options_.directory.empty() && loaded.is_unwritten);
-  loaded.is_unwritten &= label && !is_initial_state(loaded);
+  loaded.is_unwritten = loaded.records_choice || (loaded.is_unwritten && label && !is_initial_state(loaded));
+  keep_if_skipped(loaded);
+  if (resumption.needs_note)
+    use_directory([choice = wish_.least_choice](Files& files, auto&) { files->note_fresh_start(choice); });
 
   for (const std::string& warning : resumption.warnings) session_.warn(warning);
   if (is_unnamed_ && label && label->job != wish_.job)
@@ -198,6 +205,37 @@ void Storage::go_on_from(const archive::Resumption& resumption, Loaded& loaded) 
         "the checkpoint object '{}' had been destroyed before the restart, so its work runs again; to keep its "
         "checkpoint, destroy it later or give it a directory",
         options_.full_name()));
+}
+
+// The job may end before its next save. A state that has been cut anew is in no part, and another job's label would
+// pass for an intruder's, so those are saved again at once.
+void Storage::keep_if_skipped(Loaded& loaded) {
+  skipped_.reset();
+  const archive::SharedDirectory* files = directory_.files();
+  if (!files || !loaded.state || !loaded.label || loaded.is_unwritten || is_initial_state(loaded) ||
+      files->history().has_copy_of(*loaded.label))
+    return;
+  if (loaded.needs_recut || loaded.label->job != wish_.job) {
+    loaded.is_unwritten = true;
+  } else if (const Snapshot* own = snapshots_.latest()) {
+    skipped_ = {*loaded.label, own->part(), own->memory()};
+  } else {
+    const auto part = std::make_shared<const StoredPart>(std::exchange(loaded.part, {}));
+    skipped_ = {*loaded.label, part->bytes().first(loaded.part_bytes), part};
+  }
+}
+
+std::optional<Error> Storage::write_to_directory(const WholePart& part) {
+  std::optional<Error> error =
+      shared_error_of([&] { use_directory([part](Files& files, auto&) { files->save(part.label, part.bytes); }); });
+  if (error) session_.check();
+  return error;
+}
+
+std::optional<Error> Storage::write_skipped_save() {
+  std::optional<Error> error = write_to_directory(skipped_.value());
+  if (!error) skipped_.reset();
+  return error;
 }
 
 bool Storage::leaves_claim_with_launcher() const { return session_.launch().restarts && is_claim_keeper(session_); }
@@ -290,6 +328,8 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
     fail(HALYARD_MISMATCH, "the checkpoint is not in the format of this version of Halyard");
   loaded.layout = *found;
   loaded.notes = {{0, found->notes()}};
+  loaded.former_inputs = found->provenance().former_inputs;
+  loaded.is_finished = answer.is_finished != 0;
   loaded.members = answer.members;
   const archive::Cut saved{*found, loaded.members};
   loaded.needs_recut = other_rank >= 0 || archive::difference(saved, own);
@@ -324,7 +364,7 @@ bool Storage::agree_on_memory(Loaded& loaded, ConcernsOf concerns_of, bool waits
         step_time;
     archive::PackedLabel label, passed_over;
     Concerns concerns;
-    uint64_t fresh_id = random_word(), clock = std::max<time_t>(time(nullptr), 0);
+    uint64_t fresh_id = random_word(), clock = archive::date_of_choice();
   } words{Unanimous(mix(loaded.count, loaded.label ? loaded.label->point.timeline : 0)),
           loaded.count,
           loaded.step,
@@ -366,6 +406,7 @@ bool Storage::agree_on_memory(Loaded& loaded, ConcernsOf concerns_of, bool waits
   loaded.is_forgotten = words.is_forgotten != 0;
   loaded.is_unwritten = has_disk_ && words.is_unwritten != 0;
   loaded.error = error;
+  loaded.needs_recut = words.needs_recut != 0;
   if (words.needs_recut && !words.has_error && loaded.state) recut_from_store(loaded);
   return !words.has_error;
 }
@@ -377,6 +418,15 @@ void Storage::prepare_spare() {
   });
   for (; world_incarnation == 0 && !snapshots_.is_ready(); std::this_thread::sleep_for(kPagesCheckPeriod))
     session_.check();
+}
+
+void Storage::set_former_inputs(archive::Inputs inputs) {
+  archive::Provenance provenance = layout_.provenance();
+  if (inputs.empty() && provenance.former_inputs.empty()) return;
+  const size_t earlier_bytes = layout_.preamble().size();
+  provenance.former_inputs = std::move(inputs);
+  layout_.set_provenance(std::move(provenance));
+  if (layout_.preamble().size() != earlier_bytes) restored_file_ = {};
 }
 
 // Fields that do not compress would be read twice at every save.
@@ -419,13 +469,11 @@ StoreAnswer Storage::deliver(const archive::Label& label, Occasion occasion, Sav
   if (saved.in_store && !is_directory_first) call.emplace(session_, request, &snapshot.file());
   if (std::exchange(expects_two_snapshots_, false))
     error_of([&] { snapshots_.make_second(std::exchange(restored_file_, {})); });
-  const auto write = [label, part = snapshot.part(), memory = snapshot.memory()](Files& files, auto&) {
-    files->save(label, part);
-  };
   const bool writes = directory && !saved.has_skipped_directory;
-  if (writes) saved.error = shared_error_of([&] { use_directory(write); });
+  if (writes) saved.error = write_to_directory({label, snapshot.part(), snapshot.memory()});
   if (saved.error) session_.check();
   saved.in_directory = writes && !saved.error;
+  if (saved.in_directory) skipped_.reset();
   if (is_directory_first) call.emplace(session_, request, &snapshot.file());
   return call ? call->await() : StoreAnswer{.on_disk = saved.in_directory};
 }
@@ -449,15 +497,18 @@ Storage::Saved Storage::save(uint64_t step, uint64_t distance, Occasion occasion
   if (!saved.in_store && saved.error) return saved;  // it is nowhere but in this process
   saved.is_saved = true;
   saved.hosts_lost = answer.hosts_lost;
-  saved.in_directory |= !directory_.files() && answer.on_disk != 0;
-  if (has_disk_ && options_.directory.empty() && answer.on_disk == 0 && !is_initial)
+  saved.in_directory |= options_.directory.empty() && answer.on_disk != 0;
+  saved.lacks_disks = has_disk_ && answer.on_disk == 0;
+  if (saved.lacks_disks && options_.directory.empty() && !is_initial)
     saved.missed_disks = Error(
         HALYARD_NO_RESOURCES,
         fmt::format(
             "the checkpoint of step {} could not be written to --checkpoint-dir, so a later job cannot resume from it",
             step));
   latest_ = label;
-  snapshots_.on_saved(answer.on_disk == 0);
+  skipped_.reset();
+  if (saved.has_skipped_directory) skipped_ = {label, snapshots_.spare().part(), snapshots_.spare().memory()};
+  snapshots_.on_saved(answer.on_disk == 0 || saved.has_skipped_directory);
   error_of([&] { prepare_spare(); });  // it is saved, even if a member fails meanwhile
   return saved;
 }

@@ -31,21 +31,24 @@ class Storage {
     bool continues_store = false;               // it is the checkpoint that the store has, or descends from that
     bool is_of_format_3 = false;                // and from the store
     bool is_unwritten = false;                  // it is not on the disk where the user wants it; alike at every member
+    bool records_choice = false;                // and no step may be taken until it is
+    bool is_finished = false;                   // as in StoreAnswer
     bool is_forgotten = false;                  // an earlier incarnation has destroyed the object
     std::string loss;                           // with HALYARD_ORIGIN_LOST, what is missing
     std::optional<Error> error;                 // not every member need have it
     StoredPart part;                            // may hold `state`
     std::optional<archive::Layout> layout;      // as it was saved
     archive::NotesOfParts notes;
-    Bytes tail;                // if it is empty, `state` ends with any that there is
-    size_t part_bytes = 0;     // fewer than its layout says, if it is compressed
-    size_t members = 0;        // of the group that saved it
-    bool needs_recut = false;  // `state` is of another cut
-    bool is_sample = false;    // as in StoreAnswer
-    ByteSpan recut;            // `state` again, if it has been cut anew and so has gaps
-    archive::GapValues gaps;   // for those
-    PrivatePages buffer;       // may hold that
-    Concerns concerns;         // alike at every member
+    archive::Inputs former_inputs;  // as in archive::Provenance; after a recut, of every part that this member has read
+    Bytes tail;                     // if it is empty, `state` ends with any that there is
+    size_t part_bytes = 0;          // fewer than its layout says, if it is compressed
+    size_t members = 0;             // of the group that saved it
+    bool needs_recut = false;       // `state` is of another cut
+    bool is_sample = false;         // as in StoreAnswer
+    ByteSpan recut;                 // `state` again, if it has been cut anew and so has gaps
+    archive::GapValues gaps;        // for those
+    PrivatePages buffer;            // may hold that
+    Concerns concerns;              // alike at every member
   };
   // The same at every member.
   struct Saved {
@@ -55,6 +58,7 @@ class Storage {
     bool is_too_late = false;  // another group's failure has closed the incarnation, and there will be no other
     bool in_directory = false;
     bool has_skipped_directory = false;
+    bool lacks_disks = false;  // it is only in the hosts' memory, despite --checkpoint-dir
     std::optional<Error> error;
     std::optional<Error> missed_disks;  // it is in memory, despite --checkpoint-dir; that matters only for the last
 
@@ -91,12 +95,16 @@ class Storage {
   void accept(const Loaded& loaded);
   // After that. It may wait for a disk.
   void note_same_work();
+  // Before that copy.
+  void set_former_inputs(archive::Inputs inputs);
   // Copies the state into the spare snapshot, and leaves room for so many bytes of notes.
   void take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes);
   // Fills that room, before the save.
   void set_notes(Bytes notes);
   // The user's latest choice that the present timeline follows, or 0.
   uint64_t choice() const { return timeline_.choice(); }
+  // Before a save, alike at every member.
+  void carry_choice(uint64_t choice) { timeline_.carry_choice(choice); }
   // For the program's thread, which tells it each step. `load` sets it.
   archive::Odometer& odometer() { return odometer_; }
   enum class Occasion : uint8_t {
@@ -106,6 +114,12 @@ class Storage {
   };
   // Saves the spare snapshot.
   Saved save(uint64_t step, uint64_t distance, Occasion occasion);
+
+  // Whether the latest that was saved or restored is only with the hosts, by `directory_interval_steps`. It is alike at
+  // every member.
+  bool has_skipped_save() const { return skipped_.has_value(); }
+  // Collective, on any thread, between saves. Every member gets the same.
+  std::optional<Error> write_skipped_save();
 
   // For the thread that waits for one of those.
   void watch_directory() { team_.watch(options_.directory); }
@@ -123,6 +137,14 @@ class Storage {
   void release_directory();
 
  private:
+  struct WholePart {
+    archive::Label label;
+    ByteView bytes;
+    std::shared_ptr<const void> memory;  // holds them
+  };
+
+  std::optional<Error> write_to_directory(const WholePart& part);
+  void keep_if_skipped(Loaded& loaded);
   void find(Loaded& loaded, ConcernsOf concerns_of);
   void warn_of_other_names();
   Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
@@ -154,6 +176,7 @@ class Storage {
   bool store_has_closed_ = false;
   bool takes_sample_ = true;
   bool has_accepted_ = false;
+  std::optional<WholePart> skipped_;
   archive::Wish wish_;
   bool is_unnamed_ = false;  // as in WishVote
   SavePace earlier_pace_;

@@ -32,7 +32,7 @@ struct JobOptions {
   Rank ranks_per_task = 0;
   Duration task_timeout{};                          // from each start of a task; none if zero
   std::vector<std::pair<uint32_t, uint32_t>> redo;  // tasks that are to start afresh: the first and last of each range
-  uint64_t redone_at = 0;                           // in Unix seconds; their checkpoints from before then do not count
+  uint64_t redone_at = 0;  // their checkpoints from before this archive::date_of_choice do not count
   unsigned most_guests = std::numeric_limits<unsigned>::max();  // other hosts' ranks that this one may run
   Duration notice = 30s;  // how long the machine lives after SIGTERM; no large cloud gives less
   int drained_status = 0;

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include "archive/names.h"
 #include "base/digest.h"
 #include "launcher/host/narrator.h"
 #include "launcher/process/thresholds.h"
@@ -47,6 +48,16 @@ std::string linked_programs(const std::vector<std::string>& command) {
   return fmt::format("{}", fmt::join(links, ", "));
 }
 
+// As in "shot.task-3.step-17", or in what `halyard checkpoint list` shows of a local disk.
+std::optional<record::WorldId> task_named_in(std::string_view object) {
+  constexpr std::string_view kBeforeTask = ".task-";
+  if (const size_t place = object.rfind(kBeforeTask); place != std::string_view::npos)
+    return archive::number_in(object.substr(place + kBeforeTask.size()), 0);
+  const uint64_t task = archive::number_in(object, 0);
+  if (object != archive::name_on_local_disks(task, archive::number_in(object, 1, 16))) return std::nullopt;
+  return task;
+}
+
 }  // namespace
 
 TaskLedger::TaskLedger(const Host& host, const std::vector<std::string>& command) : host_(host) {
@@ -63,6 +74,15 @@ TaskLedger::TaskLedger(const Host& host, const std::vector<std::string>& command
   survey.has_no_input = survey.inputs.empty() && !host.settings.inputs.empty();
   survey.redone = redone_;
   ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
+  refuse_step_of_done_task();
+}
+
+// No rank would meet the option, so the job would end with 0, and the result that the user has rejected would stand.
+void TaskLedger::refuse_step_of_done_task() const {
+  for (const auto& [name, step] : host_.settings.resume_steps)
+    if (const auto task = task_named_in(name); task && ledger_.value().found().done.contains(*task))
+      fail(HALYARD_MISMATCH, "--resume-step names task {0}, which is done; to take it up at step {1}, add --redo {0}",
+           *task, step);
 }
 
 record::DoneTasks TaskLedger::done_earlier(const Record& record) const {
@@ -77,11 +97,15 @@ record::Redos TaskLedger::own_redo(const Record& record) const {
 
 std::optional<record::LedgerReport> TaskLedger::ledger_report() const {
   if (!ledger_) return std::nullopt;
-  return record::LedgerReport{has_drain_ ? synced() : record::TaskSet(), to_hand_on_};
+  const record::Redos noted = ledger_->synced().redos;
+  return record::LedgerReport{has_drain_ ? synced() : record::TaskSet(), to_hand_on_,
+                              noted.by_date.empty() ? 0 : noted.by_date.rbegin()->first, ledger_->error()};
 }
 
 void TaskLedger::settle_doubts(const Record& record) {
-  if (ledger_ && ledger_->has_doubts() && record.catalog.surveyed) ledger_->settle(record.catalog.same_work);
+  if (!ledger_ || !ledger_->has_doubts() || !record.catalog.surveyed) return;
+  ledger_->settle(record.catalog.same_work);
+  refuse_step_of_done_task();
 }
 
 void TaskLedger::follow(const Record& record) {
@@ -181,7 +205,8 @@ void TaskLedger::update(const Record& record) {
   }
   announce_done();
   if (told_store_ != record.version && !(ledger_ && ledger_->is_writing())) tell_store(record);
-  if (record.ending || has_drain_ ? is_writing() : !unannounced_.empty()) ledger_check_.set(kLedgerCheck, [] {});
+  if (record.ending || has_drain_ || record.awaits_note_of_redo() ? is_writing() : !unannounced_.empty())
+    ledger_check_.set(kLedgerCheck, [] {});
   if (now() >= next_post_) post(record);
 }
 

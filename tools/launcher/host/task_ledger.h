@@ -40,6 +40,7 @@ class TaskLedger {
     bool has_rank_0_here = false;
   };
 
+  void refuse_step_of_done_task() const;
   void follow_endings(const Record& record);
   void follow_task(const Record& record, record::WorldId id, const record::World& world);
   void follow_members(const Record& record);

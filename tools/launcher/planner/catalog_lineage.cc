@@ -333,7 +333,14 @@ StoredObject choose_checkpoint(const Replicas& work, const Replicas& unreadable,
   const auto best = std::ranges::find_if(order, [](const Candidate* each) { return !each->sources.empty(); });
   const Candidate* whole = best == order.end() ? nullptr : *best;
   StoredObject object = whole ? resume_from(candidates, *whole) : StoredObject();
-  if (whole && terms.wish.has_step && whole->checkpoint.step == terms.wish.step) return object;
+  if (whole && terms.wish.has_step && whole->checkpoint.step == terms.wish.step) {
+    // A save that was cut short is of no branch, so it goes whichever step is chosen.
+    Terms usual = terms;
+    usual.wish = {.job = terms.wish.job};
+    object.choice.leftovers = choose_checkpoint(work, unreadable, usual).choice.leftovers;
+    std::erase(object.choice.leftovers, whole->checkpoint.id.stamp);
+    return object;
+  }
 
   for (auto each = order.begin(); each != order.end(); ++each) {
     const Candidate& committed = **each;

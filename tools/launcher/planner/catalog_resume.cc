@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "archive/rejection.h"
+
 namespace halyard::launcher::record {
 namespace {
 
@@ -296,6 +298,22 @@ void make_small(StoredObject& object) {
   if (object.before) drop_repeated_sources(*object.before);
 }
 
+bool is_marked_finished(const Checkpoint& chosen, const Evidence& evidence) {
+  const auto work = evidence.works.find(chosen.label.work);
+  return work != evidence.works.end() && std::ranges::any_of(work->second, [&](const Replica& each) {
+           return each.finding->is_finished && each.finding->checkpoint.label.job == chosen.label.job;
+         });
+}
+
+bool has_twin(const Checkpoint& chosen, const Evidence& evidence) {
+  const auto is_twin = [&](const Replica& each) {
+    return each.finding->receipt &&
+           archive::is_on_other_branch_at_same_step(each.finding->checkpoint.label, chosen.label);
+  };
+  return std::ranges::any_of(evidence.works,
+                             [&](const auto& work) { return std::ranges::any_of(work.second, is_twin); });
+}
+
 StoredObject choose_object(const ObjectKey& key, const Evidence& evidence, const Circumstances& job) {
   const Catalog& catalog = job.record.catalog;
   const StoredObject& earlier = catalog.object(key.first, key.second);
@@ -312,6 +330,8 @@ StoredObject choose_object(const ObjectKey& key, const Evidence& evidence, const
   if (!object.saved || is_laid_out) return object;
 
   Saved& saved = *object.saved;
+  object.choice.is_finished = is_marked_finished(saved.checkpoint, evidence);
+  object.choice.has_twin = evidence.wish().has_step && has_twin(saved.checkpoint, evidence);
   object.choice.was_never_whole =
       saved.is_missing() && (earlier.saved ? earlier.choice.was_never_whole : !job.record.has_lost_host());
   if (saved.remark.empty() && object.has_gone_back())

@@ -36,6 +36,21 @@ std::optional<DoneEarlier> news_of_tasks(const Situation& situation) {
   return std::nullopt;
 }
 
+// A task that began before the disks knew of its redo would still count as done, though it may have emptied its result.
+std::optional<Token> host_without_redo(const Situation& situation) {
+  const Record& record = situation.record;
+  if (!record.awaits_note_of_redo()) return std::nullopt;
+  std::optional<Token> lacking;
+  for (const auto& [host, seen] : situation.survey.hosts) {
+    const std::optional<LedgerReport>& ledger = seen.report.ledger;
+    if (!ledger || !record.member(host) || record.member(host)->index == kNoHost || !situation.hears(host)) continue;
+    if (ledger->latest_redo >= record.tasks.redos.by_date.rbegin()->first) continue;
+    if (!ledger->error.empty()) return host;
+    lacking = host;
+  }
+  return lacking;
+}
+
 Cause outcome_of_tasks(const Record& record) {
   const Tasks& tasks = record.tasks;
   if (tasks.failed.empty()) return {.exit_status = record.flaw.empty() ? 0 : 1, .text = record.flaw};
@@ -105,6 +120,7 @@ std::optional<Cause> TaskPlan::ending(const Situation& situation) {
     if (!record.catalog.surveyed && !seen.report.store.search_error.empty())
       return Cause{.kind = Cause::Kind::kAbort, .text = seen.report.store.search_error};
   }
+  if (std::optional<Cause> refusal = refusal_of_redo(situation)) return refusal;
   too_small_since_ = fits_a_task(record) ? kNever : std::min(too_small_since_, situation.survey.now);
   if (too_small_since_ == kNever || situation.since(too_small_since_) < situation.periods.startup ||
       runs_any_task(record))
@@ -115,6 +131,20 @@ std::optional<Cause> TaskPlan::ending(const Situation& situation) {
                                         tasks.ranks)});
 }
 
+std::optional<Cause> TaskPlan::refusal_of_redo(const Situation& situation) {
+  const std::optional<Token> host = host_without_redo(situation);
+  redo_unnoted_since_ =
+      host && situation.record.catalog.surveyed ? std::min(redo_unnoted_since_, situation.survey.now) : kNever;
+  if (redo_unnoted_since_ == kNever || !host) return std::nullopt;
+  const std::string& error = situation.survey.of(*host)->report.ledger.value().error;
+  if (error.empty() && situation.since(redo_unnoted_since_) < situation.periods.startup) return std::nullopt;
+  return Cause{
+      .kind = Cause::Kind::kAbort,
+      .text = fmt::format("host {} cannot record --redo in its --checkpoint-dir ({}), so no task has begun; put that "
+                          "right, and give the option again",
+                          situation.record.member(*host)->index, error.empty() ? "the disk does not answer" : error)};
+}
+
 // Tasks that have begun go first, and while one of them lacks room no new one takes any.
 void TaskPlan::complete(const Situation& situation, Entry& entry, std::map<WorldId, WorldTimes>& times) {
   const Record& record = situation.record;
@@ -123,7 +153,7 @@ void TaskPlan::complete(const Situation& situation, Entry& entry, std::map<World
   if (std::optional<DoneEarlier> news = news_of_tasks(situation)) return entry.push_back(std::move(*news));
   if (!record.catalog.surveyed || awaits_spares(situation)) return;
   const auto doubts = [&](const auto& each) { return each.second.report.doubts_ledger && situation.hears(each.first); };
-  if (std::ranges::any_of(situation.survey.hosts, doubts)) return;
+  if (std::ranges::any_of(situation.survey.hosts, doubts) || host_without_redo(situation)) return;
 
   Room room(record, usable_members(situation));
   std::map<WorldId, World> waiting;

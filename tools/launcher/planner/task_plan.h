@@ -24,6 +24,7 @@ class TaskPlan {
     Time until{};
   };
 
+  std::optional<Cause> refusal_of_redo(const Situation& situation);
   bool is_resting(const Situation& situation, const Member& member);
   void blame_hosts(const Situation& situation, Entry& entry);
   std::vector<const Member*> usable_members(const Situation& situation);
@@ -37,6 +38,7 @@ class TaskPlan {
     Time since = kNever;
   } stuck_;
   Time too_small_since_ = kNever;
+  Time redo_unnoted_since_ = kNever;
   std::map<Token, Rest> rests_;
 };
 

@@ -165,6 +165,10 @@ struct Record {
   bool is_keeper(Token token) const { return std::ranges::count(keepers, token) > 0; }
   bool is_placed(Token host) const;
   bool has_drain() const;
+  // The job has been given --redo, and has begun no task yet.
+  bool awaits_note_of_redo() const {
+    return tasks.has_own_redo && worlds.empty() && tasks.done == tasks.inherited && tasks.failed.empty();
+  }
   bool has_lost_host() const { return std::ranges::any_of(departures, &Departure::lost); }
   // That failure is its last, whatever it has saved.
   bool saves_in_vain(const World& world, const Cause& cause) const;

@@ -107,13 +107,15 @@ struct DrainRequest {
   Token host = kNoToken;
 };
 
-// Of a host's list of done tasks in --checkpoint-dir. It is filled in only during a drain.
+// Of a host's list of done tasks in --checkpoint-dir. The sets are filled in only during a drain.
 struct LedgerReport {
   TaskSet synced;
   // What another disk must have before this host is drained. It is fixed once its tasks have left, since the other
   // disks might never catch up with a pool that goes on.
   std::optional<TaskSet> to_hand_on;
-  HALYARD_FIELDS(synced, to_hand_on)
+  uint64_t latest_redo = 0;  // the date of the latest that is on the disk
+  std::string error{};       // of the latest write
+  HALYARD_FIELDS(synced, to_hand_on, latest_redo, error)
 };
 
 struct HostReport {

@@ -37,7 +37,7 @@ class TaskSet {
   HALYARD_FIELDS(ends_)
 };
 
-// The tasks that each job has been told to --redo, by the date of that in Unix seconds.
+// The tasks that each job has been told to --redo, by the archive::date_of_choice of that.
 struct Redos {
   std::map<uint64_t, TaskSet> by_date;
   HALYARD_FIELDS(by_date)

@@ -16,6 +16,7 @@
 #include "archive/rejection.h"
 #include "base/digest.h"
 #include "base/text.h"
+#include "launcher/store/blob.h"
 #include "launcher/store/old_format.h"
 
 namespace halyard::launcher::store {
@@ -220,6 +221,7 @@ void Directory::take_over_folders(Contents& contents) {
 // A launcher that was killed while it did this has left folders inside its own.
 void Directory::gather(const fs::path& inner, Contents& contents) {
   for (const std::string& name : list_privately(path_ / folder_name_ / inner)) {
+    count_operation();
     if (const std::optional<Tenant> tenant = Tenant::parse(name)) {
       contents.tenants.insert(tenant->token);
       gather(inner / name, contents);
@@ -249,6 +251,7 @@ bool Directory::settle_duplicate(const fs::path& name) {
 }
 
 void Directory::read_file(const fs::path& name, Contents& contents) {
+  count_operation();
   std::optional<Trailer> trailer;
   std::string error_text;
   try {

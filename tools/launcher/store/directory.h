@@ -13,6 +13,9 @@ class Directory final : public Disk {
   Directory(const Directory&) = delete;
   ~Directory();
 
+  // Whether a job takes up a folder of that name. One that has been renamed is no longer in use.
+  static bool is_launchers_folder(std::string_view name) { return Tenant::parse(name).has_value(); }
+
   // Throws if another job is using the directory.
   Contents open(JobId job, HostIndex index) override;
   std::unique_ptr<Space> allocate(const Label& label) override;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <climits>
 #include <future>
 
@@ -20,9 +21,15 @@ StoreAnswer look_for_finish_mark(const std::filesystem::path& disk, const StoreR
                    archive::is_marked_finished(archive::read_finish_marks(disk), asked.count, asked.object)};
 }
 
-std::optional<StoreAnswer> FinishNotes::serve(const StoreRequest& asked, const Fd& envelope) {
+std::optional<StoreAnswer> FinishNotes::serve(const StoreRequest& asked, const Fd& envelope, uint64_t series) {
+  const auto has_finished_it = [&](const auto& each) {
+    return each.first < series && archive::is_marked_finished(each.second, asked.count, asked.object);
+  };
+  if (asked.kind == StoreRequest::Kind::kIsFinished && !has_tasks_ && std::ranges::any_of(by_series_, has_finished_it))
+    return StoreAnswer{.count = 1};
   if (asked.kind != StoreRequest::Kind::kMarkAtEnd) return std::nullopt;
   const std::string mark = archive::finish_mark(asked.count, asked.count == job_ ? 0 : asked.object);
+  if (!has_tasks_) by_series_[series].insert(mark);
   if (!disk_.empty() && !has_tasks_) wanted_[disk_].insert(mark);
   std::string path(PATH_MAX, '\0');
   if (envelope && recv(envelope.get(), path.data(), path.size() - 1, MSG_DONTWAIT) > 0)

@@ -20,14 +20,16 @@ class FinishNotes {
   explicit FinishNotes(std::filesystem::path disk) : disk_(std::move(disk)) {}
 
   void follow(const record::Record& record) { job_ = record.job, has_tasks_ = record.tasks.count > 0; }
-  // Answers StoreRequest::Kind::kMarkAtEnd, and no other.
-  std::optional<StoreAnswer> serve(const StoreRequest& asked, const Fd& envelope);
+  // Answers StoreRequest::Kind::kMarkAtEnd, and kIsFinished if an earlier program of the job's script has finished that
+  // work. `series` counts those programs.
+  std::optional<StoreAnswer> serve(const StoreRequest& asked, const Fd& envelope, uint64_t series);
   // Returns warnings. It does not wait long for a disk.
   std::vector<std::string> write() const;
 
  private:
   std::filesystem::path disk_;
   std::map<std::filesystem::path, archive::FinishMarks> wanted_;
+  std::map<uint64_t, archive::FinishMarks> by_series_;
   JobId job_ = 0;
   bool has_tasks_ = false;  // a done task's files leave the disk
 };

@@ -28,6 +28,7 @@ void Holdings::open_disk() try {
   Disk::Contents contents = disk_->open(context_.record->job, self ? self->index : kNoHost);
   least_run_ = contents.least_run;
   receipts_.inherit_choices(*disk_);
+  for (const auto& [name, bytes] : disk_->notes(false)) finish_marks_.insert(name);
   unreadable_ = std::move(contents.unreadable);
   tenants_ = std::move(contents.tenants);
   serial_at_opening_ = context_.catalog().last_serial;
@@ -183,6 +184,21 @@ void Holdings::remove_fallback(const CheckpointId& next) {
   if (object.abandoned.empty() && std::ranges::none_of(held_, is_of_other_branch) && !is_swollen(fallback, latest) &&
       !is_swollen(latest, fallback))
     return;
+  remove_superseded(fallback);
+}
+
+// An inner loop's files stay until the loop around it is on the disks beyond it, and that save needs room too.
+void Holdings::remove_fallbacks_of_ended_loops(record::WorldId world) {
+  const record::WorldCatalog& stored = context_.catalog().of(world);
+  for (const auto& [id, object] : stored.objects) {
+    if (!object.is_accepted() || object.on_disk.size() < 2 || !object.latest_on_disk()) continue;
+    const Checkpoint& last = object.saved.value().checkpoint;
+    if (last.outer != 0 && (object.is_destroyed() || is_left_behind(stored, last, false)))
+      remove_superseded({world, id, object.on_disk[1]});
+  }
+}
+
+void Holdings::remove_superseded(const CheckpointId& fallback) {
   receipts_.remove(fallback, Removal::kSuperseded);
   for (auto* files : {&held_, &aside_}) {
     for (auto each = files->lower_bound({{fallback}, {0, 0}});
@@ -241,6 +257,9 @@ void Holdings::add_to(record::StoreReport& report) const {
     report.findings[place->second].fits_other_size = of_other_size_.contains(checkpoint.id);
     add_shard(report.findings[place->second].held, id.part.rank, id.shard);
   }
+  for (record::Finding& each : report.findings)
+    each.is_finished = !finish_marks_.empty() &&
+                       archive::is_marked_finished(finish_marks_, each.checkpoint.label.job, each.checkpoint.id.object);
   for (const auto& [id, finding] : unreadable_)
     if (context_.is_news(finding.checkpoint)) report.findings.push_back(finding);
   for (const auto& [world, stored] : context_.catalog().worlds)
@@ -303,7 +322,11 @@ void Holdings::set_aside(const ShardId& id, const std::runtime_error& error) {
 std::shared_ptr<Blob> Holdings::allocate(const Label& label) {
   std::string disk_error = open_error_;
   if (disk_ && label.checkpoint.id == distrusted_) disk_error = kCannotReadBack;
-  if (has_lacked_room_) remove_fallback(label.checkpoint.id), make_room_for(label.checkpoint.id);
+  if (has_lacked_room_) {
+    remove_fallback(label.checkpoint.id);
+    remove_fallbacks_of_ended_loops(label.checkpoint.id.world);
+    make_room_for(label.checkpoint.id);
+  }
   try {
     if (disk_ && disk_error.empty()) return std::make_shared<Blob>(label, disk_->allocate(label));
   } catch (const std::runtime_error& error) {

@@ -2,6 +2,7 @@
 // when the record allows.
 #pragma once
 
+#include "archive/finish_marks.h"
 #include "launcher/store/blob.h"
 #include "launcher/store/context.h"
 #include "launcher/store/receipts.h"
@@ -80,6 +81,8 @@ class Holdings {
   bool is_wanted_of_latest(const Held& held, const record::Saved& saved) const;
   size_t bytes_on_disk(const CheckpointId& id) const;
   void remove_fallback(const CheckpointId& next);
+  void remove_fallbacks_of_ended_loops(record::WorldId world);
+  void remove_superseded(const CheckpointId& fallback);
   void make_room_for(const CheckpointId& id);
   void try_disk_again(const Blob& blob);
   Acknowledgement::Gap take(const Piece& piece, std::shared_ptr<Blob>& blob);
@@ -91,7 +94,8 @@ class Holdings {
   Disk* disk_;
   bool opened_ = false;
   uint64_t least_run_ = 0;
-  std::vector<Token> released_;  // the draining hosts on which no checkpoint counts any more
+  std::vector<Token> released_;        // the draining hosts on which no checkpoint counts any more
+  archive::FinishMarks finish_marks_;  // among the notes that the disk had at first
   std::string open_error_;
   bool has_old_files_ = false;
   std::map<CheckpointId, record::Finding> unreadable_;

@@ -2,6 +2,7 @@
 
 #include "archive/durable_files.h"
 #include "archive/patience.h"
+#include "launcher/store/blob.h"
 
 namespace halyard::launcher::store {
 
@@ -23,6 +24,7 @@ std::vector<std::filesystem::path> files_in_folder(const std::filesystem::path& 
 
 void refuse_old_folder(const std::filesystem::path& folder) {
   for (const std::filesystem::path& path : files_in_folder(folder)) {
+    count_operation();
     bool is_old = false;
     archive::if_possible([&] {
       const Fd file = archive::open_if_there(path);

@@ -265,7 +265,7 @@ class Service::Worker {
       if (store_->calls().call_again(std::move(socket), request)) post(CallerIsBack{});
       return;
     }
-    if (const auto answer = finish_notes_.serve(request.asked, file)) {
+    if (const auto answer = finish_notes_.serve(request.asked, file, series)) {
       send_packet(socket, bytes_of(*answer));
       return;
     }

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "archive/rejection.h"
 #include "halyard/checkpoint.h"
 #include "launcher/core/wording.h"
 
@@ -524,8 +525,11 @@ Answer Store::hand_out(const Request& request, const record::Saved& saved, std::
         fmt::format("resuming from step {}, which a job with other arguments has saved; if the input has "
                     "changed, stop this job and give it an empty --checkpoint-dir",
                     saved.checkpoint.step));
+  if (request.asked.member == 0 && object.choice.has_twin && request.incarnation == 0)
+    context_.warn(archive::describe_two_of_a_step("--checkpoint-dir", saved.checkpoint.step));
   has_restored_ = true;
   Answer answer{.answer = describe(request, saved), .part = std::move(part)};
+  answer.answer.is_finished = object.choice.is_finished;
   answer.answer.pace = paces_[{request.world, request.asked.object}];
   const RankNotes& notes = notes_[{request.world, request.asked.object}][request.rank];
   answer.answer.exchanges = notes.exchanges;

@@ -296,6 +296,11 @@ record::DoneTasks TaskLedger::synced() const {
   return state_->synced;
 }
 
+std::string TaskLedger::error() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->last_error;
+}
+
 std::vector<std::string> TaskLedger::take_warnings() {
   const std::lock_guard lock(state_->mutex);
   return std::exchange(state_->warnings, {});

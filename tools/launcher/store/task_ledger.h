@@ -51,6 +51,8 @@ class TaskLedger {
   bool is_writing() const;
   // What is safely on the disk.
   record::DoneTasks synced() const;
+  // Why the latest write has failed, if it has.
+  std::string error() const;
   std::vector<std::string> take_warnings();
 
  private:

@@ -54,11 +54,20 @@ bool is_coherent(const Catalog& catalog, WorldId world) {
   return stored.forgotten.size() <= kMostForgotten;
 }
 
-// Beyond the names that are kept, an incarnation repeats work until it has destroyed as many objects as any before.
+// 4 KiB, which still tell one new object in twenty after 100,000 have been destroyed.
+constexpr size_t kWordsOfUnnamed = 512;
+size_t word_of_unnamed(ObjectId object) { return object / 64 % kWordsOfUnnamed; }
+uint64_t bit_of_unnamed(ObjectId object) { return uint64_t{1} << (object % 64); }
+
+// Beyond the names that are kept, one that may have been destroyed counts so until the incarnation has destroyed as
+// many objects as any before.
 bool was_forgotten(const WorldCatalog& stored, const Checkpoint& checkpoint) {
   const CheckpointId& id = checkpoint.id;
   if (stored.find_forgotten(id.object)) return true;
   if (stored.forgotten.size() < kMostForgotten || (checkpoint.outer == 0 && !stored.has_unnamed_outer)) return false;
+  if (stored.unnamed.size() != kWordsOfUnnamed ||
+      !(stored.unnamed[word_of_unnamed(id.object)] & bit_of_unnamed(id.object)))
+    return false;
   return stored.forgetting != id.stamp.incarnation || stored.forgotten_lately < stored.forgotten_before;
 }
 
@@ -73,7 +82,10 @@ void forget(WorldCatalog& stored, ObjectId id, Incarnation incarnation) {
   auto entry = std::ranges::find(stored.forgotten, id, &Forgotten::object);
   if (entry == stored.forgotten.end()) {
     if (stored.forgotten.size() == kMostForgotten) {
-      stored.has_unnamed_outer |= stored.forgotten[kMostForgotten / 2].outer == 0;
+      const Forgotten& dropped = stored.forgotten[kMostForgotten / 2];
+      stored.has_unnamed_outer |= dropped.outer == 0;
+      stored.unnamed.resize(kWordsOfUnnamed);
+      stored.unnamed[word_of_unnamed(dropped.object)] |= bit_of_unnamed(dropped.object);
       stored.forgotten.erase(stored.forgotten.begin() + kMostForgotten / 2);
     }
     entry = stored.forgotten.emplace(stored.forgotten.end());
@@ -330,6 +342,8 @@ bool is_left_behind(const WorldCatalog& stored, const Checkpoint& inner, bool is
   const Checkpoint& outer = saved->checkpoint;
   if (entry_or_empty(stored.objects, inner.id.object).outer_at_save == outer.id.stamp)
     return false;  // it may have turned
+  // The step numbers are those of one branch. What was saved before a choice may be of the one that it has left.
+  if (inner.id.stamp.run != stored.run && inner.label.choice < outer.label.choice) return false;
   const auto sign = [&](uint64_t from) { return static_cast<int64_t>(outer.step - from) <=> 0; };
   return outer.id.stamp.run == stored.run && outer.step != inner.outer_step &&
          sign(inner.outer_step) == sign(outer.parent_step) &&

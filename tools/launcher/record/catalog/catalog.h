@@ -45,8 +45,9 @@ struct WorldCatalog {
   uint64_t forgotten_lately = 0;     // how many that one has
   uint64_t forgotten_before = 0;     // the most that an earlier one had
   bool has_unnamed_outer = false;    // `forgotten` has had no room for an object that was in no loop
+  std::vector<uint64_t> unnamed;     // a bit for each that it has had no room for, which others may share; or empty
   HALYARD_FIELDS(run, refusal, layouts, objects, forgotten, forgetting, forgotten_lately, forgotten_before,
-                 has_unnamed_outer)
+                 has_unnamed_outer, unnamed)
 
   const Forgotten* find_forgotten(ObjectId object) const;
   Serial current_layout() const { return layouts.empty() ? kNoSerial : layouts.rbegin()->first; }
@@ -109,7 +110,8 @@ struct Finding {
   // The witnesses are most of a receipt, and the same for every object. So a report names an earlier finding for them.
   std::optional<uint32_t> witnesses_as;
   bool fits_other_size = false;  // it has another number of ranks than this job, and state with no mark
-  HALYARD_FIELDS(checkpoint, same_command, receipt, held, flaw, witnesses_as, fits_other_size)
+  bool is_finished = false;      // this disk has its mark: archive/finish_marks.h
+  HALYARD_FIELDS(checkpoint, same_command, receipt, held, flaw, witnesses_as, fits_other_size, is_finished)
 
   bool is_intent() const { return receipt && receipt->kind == Receipt::Kind::kIntent; }
 };

@@ -52,8 +52,10 @@ struct Choice {
   bool is_of_other_command = false;  // the chosen one had other arguments
   bool is_unreadable = false;        // files that may be whole could not be read
   bool was_never_whole = false;      // so no host that this job has lost can make it so
+  bool is_finished = false;          // some disk marks the chosen one so
+  bool has_twin = false;             // another branch has the step that the user has chosen too
   HALYARD_FIELDS(requester, refusal, passed_over, leftovers, strangers, is_of_other_command, is_unreadable,
-                 was_never_whole)
+                 was_never_whole, is_finished, has_twin)
 
   archive::Wish wish() const { return requester ? requester->wish : archive::Wish(); }
   // Whether that checkpoint, of any object, comes from a job whose work on this one was not chosen.

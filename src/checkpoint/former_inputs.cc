@@ -1,0 +1,114 @@
+#include "checkpoint/former_inputs.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "checkpoint/declared_inputs.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// It is empty if it has been removed.
+const std::filesystem::path& first_folder = *new std::filesystem::path([] {
+  std::error_code error;
+  return std::filesystem::current_path(error);
+}());
+
+std::string portable_path(const std::string& whole) {
+  const std::string folder = first_folder / "";
+  return whole.size() > folder.size() && whole.starts_with(folder)
+             ? whole.substr(whole.find_first_not_of('/', folder.size() - 1))
+             : whole;
+}
+
+bool have_same_contents(const archive::Input& one, const archive::Input& other) {
+  return one.bytes == other.bytes && one.sum.digest == other.sum.digest;
+}
+
+}  // namespace
+
+// What the job makes itself, as HALYARD_TRUST_INPUTS allows, is a result, and may well be removed or made again.
+void FormerInputs::add_declared(const archive::Inputs& inputs, const Settings& settings) {
+  for (archive::Input input : inputs) {
+    const bool is_own_result = settings.trust_inputs && was_changed_since_the_start(input);
+    input.path = portable_path(input.path);
+    const std::lock_guard lock(mutex_);
+    if (is_own_result)
+      known_.erase(input.path);
+    else
+      known_.emplace(input.path, input);
+  }
+}
+
+void FormerInputs::add_restored(const archive::Inputs& inputs) {
+  const std::lock_guard lock(mutex_);
+  for (const archive::Input& input : inputs) known_.emplace(input.path, input);
+}
+
+archive::Inputs FormerInputs::beside(const archive::Inputs& own) const {
+  std::set<std::string> paths;
+  for (const archive::Input& input : own) paths.insert(portable_path(input.path));
+  archive::Inputs others;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [path, input] : known_)
+    if (!paths.contains(path)) others.push_back(input);
+  return others;
+}
+
+std::optional<archive::Input> FormerInputs::find(const std::string& path) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = known_.find(path);
+  return found == known_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool FormerInputs::knows_contents_of(const archive::Input& input) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(known_, [&](const auto& each) { return have_same_contents(each.second, input); });
+}
+
+bool FormerInputs::contradicts(const archive::Inputs& saved) const {
+  return std::ranges::any_of(saved, [&](const archive::Input& input) {
+    const std::optional<archive::Input> known = find(input.path);
+    return known && !have_same_contents(*known, input);
+  });
+}
+
+archive::Inputs FormerInputs::present_state_of(const archive::Inputs& saved, bool to_be_read, Agreement& agreement,
+                                               const Session& session) const {
+  archive::Inputs present, unread;
+  std::set<std::string> seen;
+  std::vector<std::string> paths_of_unread;
+  for (const archive::Input& input : saved) {
+    if (!seen.insert(input.path).second) continue;
+    std::error_code error;
+    if (const std::optional<archive::Input> known = find(input.path); known || !to_be_read) {
+      present.push_back(known.value_or(input));
+    } else if (exists(first_folder / input.path, error) || error) {
+      unread.push_back({first_folder / input.path});
+      paths_of_unread.push_back(input.path);
+    }
+  }
+  read_inputs(agreement, session, unread);
+  for (size_t index = 0; index < unread.size(); ++index)
+    present.push_back({paths_of_unread[index], unread[index].bytes, unread[index].sum});
+  return present;
+}
+
+// One that is gone has only moved, if another loop has declared the same contents.
+std::optional<std::string> FormerInputs::difference(const archive::Inputs& saved,
+                                                    const archive::Inputs& present) const {
+  std::map<std::string_view, const archive::Input*> by_path;
+  for (const archive::Input& input : present) by_path.emplace(input.path, &input);
+  for (const archive::Input& input : saved) {
+    const auto found = by_path.find(input.path);
+    if (found == by_path.end() && !knows_contents_of(input))
+      return fmt::format("holds the work of a loop whose input {} is gone, and so cannot be checked", input.path);
+    if (found != by_path.end() && !have_same_contents(input, *found->second))
+      return archive::difference({input}, {*found->second});
+  }
+  return std::nullopt;
+}
+
+}  // namespace halyard::checkpoint
