@@ -31,6 +31,24 @@ halyard_python_tests(archive.upgrade in_place_test.py SharedDirectories LocalDis
 halyard_python_tests(archive remove_test.py Branches ChosenSteps OnLocalDisks OnDisksWithShards)
 set_tests_properties(archive.upgrade.FromPython archive.upgrade.InPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
                      "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
+add_executable(archive_histories_loops histories_loops.c)
+target_link_libraries(archive_histories_loops PRIVATE halyard)
+add_executable(archive_rules rules.c)
+target_link_libraries(archive_rules PRIVATE halyard)
+halyard_python_tests(archive.rules rules_test.py Choices Redos Inputs SkippedSaves Tools Disks Records)
+add_test(NAME archive.rules.histories COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/histories.py --count 24)
+set_tests_properties(archive.rules.histories PROPERTIES PROCESSORS 4 TIMEOUT 600 ENVIRONMENT
+                     "BINARIES=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")
+foreach(class Choices Redos Inputs SkippedSaves Tools Disks Records histories)
+  set_tests_properties(archive.rules.${class} PROPERTIES SKIP_RETURN_CODE 77)
+endforeach()
+set(rules_test python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/rules_test.py)
+halyard_known_bug(list_names_a_rejected_later_loop SHOWS "list has named another" COMMAND ${rules_test}
+                  TRIGGER OpenBugs.test_list_after_a_choice CONTROL OpenBugs.test_list_with_no_choice)
+halyard_known_bug(renamed_and_rebuilt_program SHOWS "it has started afresh" COMMAND ${rules_test}
+                  TRIGGER OpenBugs.test_a_renamed_and_rebuilt_program CONTROL OpenBugs.test_a_renamed_program)
+halyard_known_bug(inner_loops_fill_the_disk SHOWS "the disk has stayed full" COMMAND ${rules_test}
+                  TRIGGER OpenBugs.test_many_inner_loops_between_two_outer_saves CONTROL OpenBugs.test_one_inner_loop_between_two_outer_saves)
 halyard_known_bug(step_outlasts_the_grace SHOWS "the healthy group was killed" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/local_disks_test.py
                   TRIGGER LongSteps.test_beyond_the_grace CONTROL LongSteps.test_within_the_grace)
 

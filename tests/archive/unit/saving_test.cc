@@ -179,6 +179,18 @@ TEST_F(Saving, ResumesOnADiskWithNoRoomForAGateAndCatchesUp) {
   EXPECT_EQ(restored(), "step 3");
 }
 
+TEST_F(Saving, GoesOnAfterAJobInWhichOnlyTheFirstMemberHadNoRoomForAGate) {
+  save_steps({1});
+  for (const uint64_t id : {1, 2, 3}) {
+    ThreadedJob job(directory_, id);
+    job.hook = [=](const DiskCall& call) { return call.name == "mkdirat" && call.member == 0 && id == 3 ? ENOSPC : 0; };
+    EXPECT_EQ(job.restore(), "step 1");
+    job.release();
+  }
+  save_steps({2});
+  EXPECT_EQ(restored(), "step 2");
+}
+
 TEST_F(Saving, MakesADirectoryAgainThatHasBeenRemoved) {
   ThreadedJob job(directory_, 1);
   ASSERT_EQ(job.save(1), "");
