@@ -36,6 +36,8 @@ describe the old one, which commit d20d084 has.
 | [hosts-lost-together](hosts-lost-together.md) | Why did two lost hosts cost 4 s more than one? |
 | [waves](waves.md) | How does a job outlive machines that go faster than verdicts come? |
 | [declared-inputs](declared-inputs.md) | How does a job know that its input is still the same, or that it had finished? |
+| [former-inputs](former-inputs.md) | How is the input of a loop that has ended still checked? |
+| [catching-up-with-the-directory](catching-up-with-the-directory.md) | Who writes a save that has skipped the directory, when the job is about to end? |
 | [declared-state](declared-state.md) | How are time levels declared, and where does state go whose size changes? |
 | [tasks](tasks.md) | How do thousands of shots share one pool, and what does that cost? |
 | [cheap-shots](cheap-shots.md) | What does it cost to protect a shot, and an optimizer that cannot be saved? |
@@ -162,6 +164,7 @@ describe the old one, which commit d20d084 has.
 | [resizing](resizing.md) | How does a running job get other ranks, hosts and blocks, and what does that cost? |
 | [command-identity](command-identity.md) | When is saved work this command's own? |
 | [one-label-one-rule](one-label-one-rule.md) | Which checkpoint does a job take, and which may it remove, wherever they lie? |
+| [a-choice-belongs-to-the-job](a-choice-belongs-to-the-job.md) | How does work that the user has rejected stay rejected? |
 | [shared-directory](shared-directory.md) | How is a checkpoint committed on a file system that may lack rename, locks or sharing? |
 | [upgrading-in-place](upgrading-in-place.md) | How do old files get a label, one disk at a time, and what may `checkpoint remove` remove? |
 | [seismic-checkpoints](seismic-checkpoints.md) | How did the example survive before the library had checkpoints? |

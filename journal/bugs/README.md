@@ -45,6 +45,8 @@ These can hang or end a job, or cost time:
 - [A cut that only MPI's RDMA crosses is not noticed](cut-that-only-mpi-crosses.md)
 - [Two forms of Python's exit hang beside a thread or MPI](python-errors-beside-threads-and-mpi.md)
 - [A right program that first breaks its levels' turns at the resumed step is refused](swapped-levels-with-no-note.md)
+- [Full, slow and leased disks ended jobs that could have gone on](sound-disks-that-ended-a-job.md)
+- [`list` names a checkpoint that no job takes, and a rebuilt program starts afresh](list-and-renamed-programs.md)
 - [Another job's files on one machine can end a healthy job](stray-files-end-a-job.md)
 - [A store whose folder is removed never uses its disk again](emptied-local-disk.md)
 - [One stalled disk of two hosts fails the other's saves](leads-on-local-disks.md)
@@ -149,6 +151,11 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Waiting tasks whose only disk was lost started afresh in silence](waiting-tasks-start-afresh.md)
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
 - [A job with half of the disks resumed from an old step](one-of-two-disks.md)
+- [A later job took the work that `--resume-step` or `--redo` had left](choices-that-were-forgotten.md)
+- [Jobs and tools removed checkpoints that were wanted, or named the wrong one](wanted-checkpoints-were-removed.md)
+- [A job resumed on inputs that had changed](inputs-that-were-not-checked.md)
+- [With `directory_interval_steps`, a job ended without its latest saves](saves-that-skipped-the-directory.md)
+- [Two short tables gave a wrong result, and ended a sweep](tables-that-were-too-short.md)
 - [A damaged choice gave way to the branch that the user had left](damaged-choice-gave-way.md)
 - [A lost checkpoint was awaited at every restart](lost-checkpoint-is-awaited.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)

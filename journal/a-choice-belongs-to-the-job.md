@@ -1,0 +1,27 @@
+# A choice belongs to the job
+
+**The problem.** `--resume-step` and `--redo` say that some saved work is wrong. In 0.3.0 that was a number in the chosen object's next label, written in the background. Of 1,000 random histories, 97 broke a promise, and
+[twelve bugs](bugs/choices-that-were-forgotten.md) were ways in which the number was never written, or never met again.
+
+**The rule.** A choice is in every place before a step is taken, or the job is refused. Every label that is written afterwards carries it. It leaves only work that had begun before it.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What records a chosen step? | Its checkpoint, saved again and awaited | **Taken.** It was saved again already, and it has shards, receipts and a drain's care. |
+| | Only the empty note, which fits on a full disk | It would need a request to every store, with a quorum of its own. And a job whose disk is full can save nothing anyway. |
+| What records a fresh start, as after `--redo`? | Save the initial state | An object that is restored by hand has none, and a repeatable loop was promised no save. |
+| | A note that rejects, as a chosen step's does | The next job would be refused, where the user wants it to start afresh. |
+| | A note that raises the least choice | **Taken.** Inner loops leave one only beside checkpoints. |
+| How does an outer loop hear of an inner one's choice? | In the vote of each save, as one more word | **Taken.** It costs no round. The outer loop keeps its own chosen step, so that the same command still goes on from it. |
+| How are two objects' choices ordered? | Seconds, and a sleep | Two jobs within a second took the rejected branch. |
+| | Microseconds | **Taken.** Numbers of 0.3.0 are all lower, as they should be. Clocks must still agree to within the time between two choices. |
+| Which work does a choice reject? | Only branches of the same start | A user may choose a step of one start over another start that is further on. That one must stay rejected if the choice is damaged, and a note does not name its start. |
+| | All that began before it | **Taken.** A label with no choice has an unused word, which now holds the date of its start. Older labels have 0, and are rejected as before. |
+| Two branches have the chosen step | Refuse | Copies that two restarts have made of one step are such branches too, and a user would have to delete one to go on. |
+| | Take the later choice's, and say so | **Taken.** |
+
+No format has changed.
+
+**What is left.** A choice travels only through processes that share an object. If one group chooses its inner loop, another group hears of it with the outer loop's next save, and may restore a later inner loop before that.
+A redone task that is killed before its first restore has told no shared directory, which matters if every local disk is then lost.
+The planner still patches its choice in several passes, and the tools have a rule of their own for what could replace what.
