@@ -24,4 +24,5 @@ No format has changed.
 
 **What is left.** A choice travels only through processes that share an object. If one group chooses its inner loop, another group hears of it with the outer loop's next save, and may restore a later inner loop before that.
 A redone task that is killed before its first restore has told no shared directory, which matters if every local disk is then lost.
+[A waiting task's step](bugs/resume-step-of-a-waiting-task-is-forgotten.md) is recorded only when that task runs. To enter it in the ledger as a redo would be safe, but would also start the loops around the chosen one afresh.
 The planner still patches its choice in several passes, and the tools have a rule of their own for what could replace what.

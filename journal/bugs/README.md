@@ -14,7 +14,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A Fortran checkpoint saves a deallocated field that was added by `halyard_checkpoint_add_grid`](fortran-add-grid-saves-a-freed-field.md)
 - [With fortran.md's numbering, `checkpoint export` gives the field of the step before](fortran-manual-exports-the-level-before.md)
 - [Fortran's `halyard_grid_write_npy` writes a deallocated field](fortran-write-npy-writes-a-freed-field.md)
-- [A kill just after the `same-work-*` note keeps the permission and loses the `--redo`](kill-after-the-same-work-note-drops-the-redo.md)
 - [`--resume-step` for a task is forgotten if the survey is stopped before that task's turn](resume-step-of-a-waiting-task-is-forgotten.md)
 - [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
 - [`upgrade` of format 2 drops the command, so a job resumes another command's work](upgrade-gives-a-job-another-commands-work.md)
@@ -156,6 +155,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job resumed on inputs that had changed](inputs-that-were-not-checked.md)
 - [With `directory_interval_steps`, a job ended without its latest saves](saves-that-skipped-the-directory.md)
 - [Two short tables gave a wrong result, and ended a sweep](tables-that-were-too-short.md)
+- [A kill just after the `same-work-*` note keeps the permission and loses the `--redo`](kill-after-the-same-work-note-drops-the-redo.md)
 - [A damaged choice gave way to the branch that the user had left](damaged-choice-gave-way.md)
 - [A lost checkpoint was awaited at every restart](lost-checkpoint-is-awaited.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)

@@ -199,7 +199,7 @@ bool TaskLedger::may_write() const {
 }
 
 void TaskLedger::update(const Record& record) {
-  if (ledger_ && now() >= next_write_ && may_write()) {
+  if (ledger_ && now() >= next_write_ && may_write() && own_redo(record).by_date.empty()) {
     next_write_ = now() + std::max(kLedgerInterval, record.hosts * kLedgerIntervalPerHost);
     ledger_->write({record.tasks.ever_done(), record.tasks.redos});
   }

@@ -202,7 +202,6 @@ struct TaskLedger::State {
   // Returns what went wrong, if anything.
   std::string write_page() try {
     const Folder folder = Folder::reach(directory);
-    for (; !followed.empty(); followed.pop_back()) archive::note_same_work(directory, followed.back());
     const std::string name = fmt::format("{}{:016x}-{}", kLedgerPrefix, self, ++serial);
     const std::string unfinished = name + std::string(kUnfinishedEnding);
     Bytes body = encoding::encode(page);
@@ -214,7 +213,11 @@ struct TaskLedger::State {
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
     require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));
     folder.sync();
-    for (const std::string& older : std::exchange(covered, {name})) archive::remove_file(folder, older);
+    // Only now, since the user may have vouched for the earlier tasks only together with a --redo.
+    covered.push_back(name);
+    for (; !followed.empty(); followed.pop_back()) archive::note_same_work(directory, followed.back());
+    for (const std::string& older : std::exchange(covered, {name}))
+      if (older != name) archive::remove_file(folder, older);
     return {};
   } catch (const std::system_error& error) {
     return error.code().message();
