@@ -40,7 +40,7 @@ add_test(NAME archive.rules.histories COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_
 set_tests_properties(archive.rules.histories PROPERTIES PROCESSORS 4 TIMEOUT 600 ENVIRONMENT
                      "BINARIES=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")
 foreach(class Choices Redos Inputs SkippedSaves Tools Disks Records histories)
-  set_tests_properties(archive.rules.${class} PROPERTIES SKIP_RETURN_CODE 77)
+  set_tests_properties(archive.rules.${class} PROPERTIES SKIP_RETURN_CODE 77 LABELS unsanitized)
 endforeach()
 set(rules_test python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/rules_test.py)
 halyard_known_bug(list_names_a_rejected_later_loop SHOWS "list has named another" COMMAND ${rules_test}

@@ -15,8 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import histories
-from harness import enter_private_namespaces, test_program, until
-from jobs import halyard
+from harness import enter_private_namespaces, program, test_program, until
 
 ONE = [["first", 7, 2]]
 LATER = [["first", 5, 2], ["second", 7, 2]]
@@ -35,6 +34,10 @@ class Ran:
     def result(self) -> str:
         """A letter for each step, which names the job that computed it."""
         return "".join(text for event, _, _, text in self.events if event == "result")
+
+
+def halyard(*words: str) -> subprocess.CompletedProcess:
+    return subprocess.run([program("halyard"), *words], capture_output=True, text=True)
 
 
 def rules(*words: object) -> list[object]:
@@ -292,7 +295,7 @@ class Tools(Test):
     def test_remove_syncs_after_the_last_file(self) -> None:
         self.begin(ONE, "shared")
         self.job()
-        command = [histories.program("halyard"), "checkpoint", "remove", "shared/saved", "--step", "6", "--yes"]
+        command = [program("halyard"), "checkpoint", "remove", "shared/saved", "--step", "6", "--yes"]
         subprocess.run(["strace", "-o", "calls", "-e", "trace=unlinkat,fsync", *command], capture_output=True,
                        env=os.environ | {"ASAN_OPTIONS": "detect_leaks=0"})
         self.assertRegex(Path("calls").read_text(), r'step-6\.saved", 0\) += 0\nfsync')
