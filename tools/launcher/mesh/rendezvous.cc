@@ -394,17 +394,17 @@ class Rendezvous::State final : HubClient::Owner {
   }
 
   std::string reason_for_waiting() const {
-    if (beacon_ && beacon_->is_seen() && !running())
-      return fmt::format(
-          "a job with this command and secret still runs in this directory, on machines that cannot be "
-          "reached; it keeps rewriting {}",
-          beacon_->path().filename().native());
     if (running())
       return "a job is already running there, but its launchers do not answer; a firewall must pass HALYARD_PORTS";
     for (const HubClient& client : clients_) {
       const std::optional<HubStatus>& status = client.news().status;
       if (!status) continue;
       if (!status->obstacle.empty()) return status->obstacle;
+      if (status->held_back_by != kNoHost && beacon_ && beacon_->is_seen())
+        return fmt::format(
+            "a job with this command and secret still runs in this directory, on machines that cannot be reached; it "
+            "keeps rewriting {}",
+            beacon_->path().filename().native());
       if (status->held_back_by != kNoHost)
         return fmt::format("host {} has yet to hear whether an earlier job is still running", status->held_back_by);
       if (status->missing == 0)
