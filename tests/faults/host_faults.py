@@ -88,8 +88,8 @@ def _cut_two(job, rng, name, gap):
 
 
 def cut_in_recovery(job, rng):
-    """A second host is cut off while the rest wait for the first to be replaced."""
-    _cut_two(job, rng, "cut-in-recovery", rng.uniform(3, 3.3))
+    """A second host is cut off while the rest wait for the first to be replaced, which takes from 2.9 to 3.2 s."""
+    _cut_two(job, rng, "cut-in-recovery", rng.uniform(2.6, 2.9))
 
 
 def overlapping_cuts(job, rng):
