@@ -92,7 +92,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, std::optional<
     relay_opened_at_ = now;
   } else {
     failed_connects_ = 0;
-    if (paths_.count() != 0 && lacks_path()) replaced_at_ = now;
+    if (paths_.count() != 0 && lacks_path()) note_replacement(now);
     if (own_call) connect_at_ = now;
   }
   opening_ = wants_untuned_path_ = false;
@@ -107,6 +107,18 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, std::optional<
   note_detour(now);
   paths_.throttle(throttled_);
   if (shared_.link_shared.loss.heavy()) paths_.tune_for_loss();
+}
+
+void Connection::note_replacement(Time now) {
+  replacements_ = stalled_since() < replaced_at_ ? replacements_ + 1 : 0;
+  replaced_at_ = now;
+}
+
+// If a new path has not helped, the next is unlikely to, and a full queue takes the handshakes in place of the data.
+Time Connection::next_connect_at() const {
+  if (paths_.count() == 0 || stalled_since() >= replaced_at_) return connect_at_;
+  const int doublings = std::min(replacements_, thresholds::kMostDoublingsBetweenReplacements);
+  return std::max(connect_at_, replaced_at_ + thresholds::kBetweenReplacements * (1 << doublings));
 }
 
 void Connection::on_connect_failed(const Hello& hello, bool refused, Time now) {
@@ -204,6 +216,13 @@ void Connection::note_detour(Time now) {
                                 (has_relay && last_heard_directly(now) < now - silence_of_a_cut_on_a_full_link()));
 }
 
+void Connection::share_large_packets(LargePackets& of_host) {
+  of_host.delivered_at = std::max({of_host.delivered_at, link_.large_packets().delivered_at(),
+                                   delivered_directly_at() - thresholds::kReviewPeriod});
+  of_host.arrived_at = std::max(of_host.arrived_at, paths_.received_slowly_at());
+  link_.large_packets().on_arrival(of_host.arrived_at);
+}
+
 void Connection::on_large_packets_cut(Time now) {
   if (is_congested(now) && !throttled_ && direct_paths() == paths_.open()) call_relay();
   cut_until_ = now + thresholds::kCutMemory;
@@ -264,7 +283,7 @@ void Connection::service(Time now) {
     link_.service(now);
   } while (paths_.flush(link_, now));
   wants_path_ = wants_path(now);
-  if (wants_path_ && connect_at_ <= now) start_connect(now);
+  if (wants_path_ && next_connect_at() <= now) start_connect(now);
   // A relay is no way round a full link at either end.
   const bool is_stuck = paths_.count() == 0 ? lacks_path() : lacks_path() && !is_congested(now);
   const bool wants_relay = !throttled_ && (is_stuck || new_paths_are_in_vain(now) || is_cut_by_damage(now));
@@ -274,7 +293,7 @@ void Connection::service(Time now) {
 
 Time Connection::due() const {
   const Time batch = holds_batch() ? held_since_ + thresholds::kLongestBatchHold : kNever;
-  return std::min({link_.due(), paths_.due(), batch, wants_path_ ? connect_at_ : kNever, relay_connect_at_});
+  return std::min({link_.due(), paths_.due(), batch, wants_path_ ? next_connect_at() : kNever, relay_connect_at_});
 }
 
 Time Connection::host_last_heard(Time now) const {

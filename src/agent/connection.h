@@ -93,6 +93,13 @@ class Connection final : private Poller::Handler, private Target {
   // Since when the peer has confirmed no further byte of that fragment.
   Time stalled_since() const { return std::max(stuck_since(), progressed_at_); }
   Time delivered_directly_at() const { return paths_.delivered_directly_at(); }
+  // When full-size packets last passed to the peer's machine, and from it.
+  struct LargePackets {
+    Time delivered_at{};
+    Time arrived_at{};
+  };
+  // Adds what this connection knows to `of_host`, and tells the peer of the rest.
+  void share_large_packets(LargePackets& of_host);
   bool is_congested(Time now) const { return link_.congestion().holds(now); }
   // Its next service sends a frame, which tells the peer that this process is crowded.
   void report_crowding() { link_.owe_ack(); }
@@ -141,6 +148,8 @@ class Connection final : private Poller::Handler, private Target {
   void note_damage(Time now);
   bool is_cut_by_damage(Time now) const { return damage_.blocks_since(stalled_since(), now) != kNever; }
   bool wants_path(Time now) const;
+  void note_replacement(Time now);
+  Time next_connect_at() const;
   void start_connect(Time now);
   void start_relayed_connect(Time now);
   void call_relay();
@@ -171,6 +180,7 @@ class Connection final : private Poller::Handler, private Target {
   size_t connecting_ = 0;
   uint16_t connects_ = 0;
   int failed_connects_ = 0;  // since the last that succeeded
+  int replacements_ = 0;     // that had not helped, before the latest
   Time connect_at_{};
 
   // Calls through relays.

@@ -177,6 +177,7 @@ void Network::review(Time now) {
   call_back_unanswered(now);
   std::vector<Backlog> backlogs;
   for (Entry* entry : active_) {
+    entry->connection.share_large_packets(large_packets_[entry->connection.endpoint().host]);
     report(*entry, backlogs, now);
     const size_t paths = entry->connection.path_count();
     entry->connection.review_paths(now);
@@ -271,8 +272,7 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   // A record on a slow path may take longer than the start-up timeout. The peer is still reminded meanwhile.
   const Time owed = std::max({since, grace.whatever_the_cause - timeout, connection.relay_busy_at() - timeout / 4,
                               connection.delivered_directly_at() - timeout});
-  Time& delivered_at = delivered_at_.try_emplace(connection.endpoint().host, kLongAgo).first->second;
-  delivered_at = std::max(delivered_at, connection.delivered_directly_at() - kReviewPeriod);
+  if (connection.is_congested(now)) entry.congested_at = now;
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
   const Time damaged = connection.damage().blocks_since(since, now);
   if (connection.damage().is_habitual()) warn_of_damage(connection);
@@ -280,7 +280,8 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
     backlogs.push_back({connection.peer(), connection.endpoint(), owed, connection.host_last_heard(now),
                         connect_timing_out || connection.timing_out(),
                         connection.has_waited_for_ack(thresholds::ping_after(timeout), now), grace.on_a_slow_route,
-                        damaged, delivered_at, connection.is_congested(now)});
+                        damaged, large_packets_[connection.endpoint().host].delivered_at,
+                        entry.congested_at > now - thresholds::congestion_memory(timeout)});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.detector.heard(connection.peer(), connection.last_heard());
   if (now - entry.monitoring_renewed_at >= thresholds::kMonitoringRenewal) {

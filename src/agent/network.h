@@ -101,6 +101,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
     Time path_awaited_since{};
     Time path_awaited_until{};
     Time monitoring_renewed_at{};
+    Time congested_at = kLongAgo;
     bool connect_timing_out = false;
   };
 
@@ -151,7 +152,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   std::vector<Connection*> batched_;
   std::vector<Path*> dirty_;  // the paths of `batched_`, during `submit`
   std::set<Rank> attaching_;
-  std::map<HostIndex, Time> delivered_at_;  // see Backlog::large_packets_came
+  std::map<HostIndex, Connection::LargePackets> large_packets_;
   std::set<HostIndex> warned_of_damage_;
   Time due_ = kNever;    // no active connection is due sooner
   Time due_found_at_{};  // when that was last exact

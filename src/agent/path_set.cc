@@ -159,9 +159,11 @@ bool PathSet::is_receiving_slowly(PathId path, const Link& link) {
 }
 
 void PathSet::follow_delivery(Link& link, Time stuck_since, Time now) {
-  for (const PathId path : open_)
-    if (is_receiving_slowly(path, link) && !link.paths().is_relayed(path))
-      link.congestion().on_slow_path(slots_[path]->path.delivery().round_trip, now);
+  for (const PathId path : open_) {
+    if (!is_receiving_slowly(path, link) || link.paths().is_relayed(path)) continue;
+    link.congestion().on_slow_path(slots_[path]->path.delivery().round_trip, now);
+    received_slowly_at_ = slots_[path]->last_used;
+  }
 
   const Time awaited_since = std::exchange(bulk_awaited_since_, kNever);
   if (stuck_since >= now - thresholds::kReviewPeriod) return;

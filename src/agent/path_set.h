@@ -61,6 +61,8 @@ class PathSet final : public Transport {
   void follow_delivery(Link& link, Time stuck_since, Time now);
   // When TCP last delivered a part of an overdue fragment on a direct path.
   Time delivered_directly_at() const { return delivered_directly_at_; }
+  // When a direct path last brought a part of a frame that is coming slowly.
+  Time received_slowly_at() const { return received_slowly_at_; }
   // When the path was last seen to carry a part of an overdue fragment, or a part of any from the peer.
   Time last_carried(PathId path, const Link& link) const;
   // Since when large packets have been in flight, on whichever paths, and none has arrived; or kNever.
@@ -134,6 +136,7 @@ class PathSet final : public Transport {
   Time patient_until_{};
   Time bulk_awaited_since_ = kNever;
   Time delivered_directly_at_ = kLongAgo;
+  Time received_slowly_at_{};
   Time broke_at_ = kLongAgo;  // when a path last closed with a fragment on it, or was passed over
   std::array<std::optional<Slot>, kMaxPaths> slots_;
 };

@@ -135,6 +135,9 @@ constexpr Duration kReconnectAfterRefusal = 1ms;     // the peer's listen queue 
 constexpr Duration kReconnectAfterShortage = 5ms;    // this process is short of descriptors
 constexpr Duration kReconnectAfterNoAnswer = 100ms;  // the kernel would repeat a lost SYN only after 1 s
 constexpr Duration kLongestReconnectDelay = 400ms;
+// While no byte gets through, a path that has been replaced is replaced again only after this long, which doubles.
+constexpr Duration kBetweenReplacements = 400ms;
+constexpr int kMostDoublingsBetweenReplacements = 2;
 // Unfinished connects to one peer. With the delays above they last until the kernel repeats the first one's SYN.
 constexpr size_t kMaxConnecting = 4;
 // A peer that has needed a new path for this long is called through a relay, and then through the next as often. Two

@@ -17,7 +17,7 @@ struct Backlog {
   Time slow_route_until{};
   Time damaged_since = kNever;  // the network has damaged every attempt since, which no ping would show
   Time large_packets_came{};    // TCP has delivered some to the peer's machine since, which a ping need not show again
-  bool is_congested = false;    // data is arriving slowly, so the queue may have no room for a large ping
+  bool is_congested = false;    // data has lately arrived slowly, so the queue may have no room for a large ping
 };
 
 }  // namespace halyard

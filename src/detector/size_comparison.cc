@@ -27,11 +27,13 @@ using namespace thresholds;
 void SizeComparison::choose(std::span<const Backlog> backlogs, bool congested, Time now) {
   const auto is_listed = [&](Identity peer) { return std::ranges::count(backlogs, peer, &Backlog::peer) != 0; };
   std::erase_if(compared_at_, [&](const auto& entry) { return !is_listed(entry.first); });
-  if (target_ && !is_listed(target_->peer)) stop(now);
+  const auto lacks_news = [&](const Backlog& each) { return each.large_packets_came < now - ping_after(timeout_); };
+  const auto is_open_question = [&](const Backlog& each) { return each.peer == target_->peer && lacks_news(each); };
+  if (target_ && std::ranges::none_of(backlogs, is_open_question)) stop(now);
   if (target_ || now < next_trial_ || backlogs.empty()) return;
   const auto waiting_since = [&](const Backlog& each) {
     const bool is_suspect = (congested || each.timing_out || each.tcp_is_overdue) &&
-                            !same_machine(each.endpoint, mine_) && each.large_packets_came < now - ping_after(timeout_);
+                            !same_machine(each.endpoint, mine_) && lacks_news(each);
     return is_suspect ? std::max(each.owed_since, compared_at_[each.peer]) : kNever;
   };
   const Backlog& next = *std::ranges::min_element(backlogs, {}, waiting_since);

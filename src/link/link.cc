@@ -191,6 +191,7 @@ void Link::send_ack(PathId path, std::optional<uint64_t> probe, Time now) {
   Header ack{.kind = FrameKind::kAck,
              .flags = probe ? Header::kProbeAck : uint8_t{0},
              .length = static_cast<uint32_t>(bitmap.size()),
+             .sequence = large_packets_.report(now),
              .operand = probe.value_or(0)};
   ack.set_partial_acks(receiver_.partial_acks());
   if (std::exchange(owes_damage_notice_, false)) ack.flags |= Header::kSawDamage;

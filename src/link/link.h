@@ -6,6 +6,7 @@
 #include <array>
 #include <optional>
 
+#include "link/large_packet_news.h"
 #include "link/loss_recovery.h"
 #include "link/path_selector.h"
 #include "link/receiver.h"
@@ -66,6 +67,7 @@ class Link final : private Receiver::Replies {
   const SendQueue& send_queue() const { return send_queue_; }
   const PathSelector& paths() const { return selector_; }
   const LossRecovery& recovery() const { return recovery_; }
+  LargePacketNews& large_packets() { return large_packets_; }
   Congestion& congestion() { return congestion_; }
   const Congestion& congestion() const { return congestion_; }
 
@@ -108,6 +110,7 @@ class Link final : private Receiver::Replies {
   Congestion congestion_;
   LossRecovery recovery_;
   Receiver receiver_;
+  LargePacketNews large_packets_;
   PathMask probed_;  // paths with a probe that has yet to be answered
   PathId last_read_path_ = 0;
   bool owes_damage_notice_ = false;

@@ -101,6 +101,7 @@ void Link::measure_round_trip(const Header& header, Time now) {
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {
   window_.acknowledge(header.ack, bitmap);
   for (const PartialAck part : header.partial_acks()) window_.acknowledge_part(header.ack + part.ahead, part.bytes);
+  large_packets_.on_report(header.sequence, now);
   if (!bitmap.empty()) recovery_.on_gap(now);
   has_damage_notice_ |= (header.flags & Header::kSawDamage) != 0;
   if (!(header.flags & Header::kProbeAck)) return;

@@ -63,7 +63,7 @@ struct Header {
   uint8_t op = 0;          // kWrite: how the word is updated, as a halyard_atomic_op
   uint8_t width = 0;       // kWrite: the word's size in bytes, or 0 for no update
   uint32_t length = 0;     // of the payload, in bytes
-  Sequence sequence = 0;   // of this fragment
+  Sequence sequence = 0;   // of this fragment; in a kAck, see LargePacketNews
   Sequence ack = 0;        // in every frame: its sender has applied all of the receiver's fragments before this one
   uint16_t ack_delay = 0;  // in every frame: how long ago `ack` took its value, in kAckDelayUnit, or kUnknownAckDelay
   uint16_t behind = 0;     // a fence: unless 0, apply this only after all fragments up to `sequence - behind`

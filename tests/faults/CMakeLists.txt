@@ -139,3 +139,6 @@ halyard_known_bug(no_relay_for_a_restart SHOWS "stepped again after|restarted mo
 halyard_known_bug(first_contact_across_a_slow_route SHOWS "after group: peer failed"
                   COMMAND ${run} first-contact-on-a-slow-route TRIGGER --stage group)
 halyard_known_bug(late_answer_to_a_save SOMETIMES SHOWS "the answer is late" COMMAND ${run} save-across-cuts-in-turn CONTROL --gap 0)
+halyard_known_bug(probes_fill_a_very_slow_link SOMETIMES SHOWS "in vain for the puts|a rank failed|carried too much"
+                  COMMAND ${run} slow-link --pattern gather --hosts 8 --ranks 32 --size 32768 --queue-ms 200 --patience 25 --most-bytes 2
+                  TRIGGER --mbit 1 CONTROL --mbit 100)

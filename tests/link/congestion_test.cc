@@ -128,6 +128,21 @@ TEST_F(SlowLink, AStallAmongPromptFragmentsIsNoCongestion) {
   EXPECT_TRUE(lands(put, 100ms));
 }
 
+TEST_F(SlowLink, AStalledSenderLearnsWhenItsMachinesLargePacketsLastArrived) {
+  const PathId path = world.open({}, 0);
+  world.open({}, 1);
+  receiver.shared().crowded = true;
+  const Record& put = sender.issue(kStream, 0, kLongPut);
+  stall_after(path, 10 * kKiB);
+  world.run_for(500ms);
+  EXPECT_EQ(sender.link().large_packets().delivered_at(), Time());
+  const Time arrived = world.now;
+  receiver.link().large_packets().on_arrival(arrived);
+  world.run_for(1s);
+  EXPECT_LT(std::chrono::abs(sender.link().large_packets().delivered_at() - arrived), 1ms);
+  EXPECT_TRUE(lands(put, 5s));
+}
+
 TEST_F(SlowLink, AFrameThatSkipsBytesWhichHaveNotComeIsRefused) {
   const PathId path = world.open({}, 0);
   const PathId other = world.open({}, 1);
