@@ -29,7 +29,10 @@ The evidence is bytes that arrive slowly, which neither a cut nor a dead path gi
 That holds for 0.8 s and two round trips, or while the peer's frames have the flag. Meanwhile a path may stall for 4 s, bulk keeps to one path, and probes are 0.3 s apart and never queue behind each other.
 A relay is called only if the peer's machine is silent for a second and a round trip, or if the detector proves that large packets are cut. A long fragment that passes within 40 ms overrules all such evidence for 0.5 s.
 
-The detector is told that large packets have reached a machine, and then sends none of its own there. It also does not take twelve lost ones for a cut while the link is congested.
+With or without evidence, a path that has been replaced in vain is replaced again only after 0.4, 0.8 and then 1.6 s.
+
+The detector is told when large packets last reached a machine, and sends none of its own there meanwhile. A stalled sender learns that from its target's acknowledgements, which speak for all the ranks of its host.
+For 10 s after congestion, only [the comparison of sizes](full-link.md#a-full-link) proves a cut of large packets.
 
 ## Options
 

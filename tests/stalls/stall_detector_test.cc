@@ -87,12 +87,18 @@ class Pings : public testing::Test {
   Stall latest_;
   bool may_have_paused_ = false;
   bool peers_data_comes_ = false;
+  bool tcp_times_out_ = false;
+  bool data_came_slowly_ = false;
+  bool large_packets_come_ = false;
 
  private:
   bool review() {
     review_at_ = present + kReviewPeriod;
     return std::ranges::any_of(peers_, [&](Backlog& peer) {
       if (peers_data_comes_) peer.machine_last_heard = present;
+      if (large_packets_come_) peer.large_packets_came = present;
+      peer.timing_out = tcp_times_out_;
+      peer.is_congested = data_came_slowly_;
       latest_ = stalls_.examine(peer, may_have_paused_, present);
       return latest_.since <= present - kVerdict;
     });
@@ -210,6 +216,24 @@ TEST_F(Pings, BehindAFullLinkThatPassesNoLargePacketAreNoExcuseAfterTheStartUpTi
   add_peers(1);
   EXPECT_FALSE(stalls_within(59s, {.room_every = 12}));
   EXPECT_TRUE(stalls_within(2s, {.room_every = 12}));
+}
+
+TEST_F(Pings, ThatLoseTheirLargePacketsMakeAStallInTimeButAreNotSentWhileOthersCome) {
+  add_peers(1);
+  tcp_times_out_ = large_packets_come_ = true;
+  connects = 0;
+  EXPECT_FALSE(stalls_within(5s, {.room_every = 1}));
+  EXPECT_EQ(connects, 0);
+  large_packets_come_ = false;
+  EXPECT_TRUE(stalls_within(2700ms, {.room_every = 1}));
+}
+
+TEST_F(Pings, ThatLoseTheirLargePacketsAreFewAndProveNothingJustAfterDataCameSlowly) {
+  add_peers(1);
+  tcp_times_out_ = data_came_slowly_ = true;
+  connects = 0;
+  EXPECT_FALSE(stalls_within(10s, {.room_every = 1}));
+  EXPECT_LT(connects, 80);
 }
 
 // The queue is full in one direction only, and TCP's few packets that pass it are acknowledged.
