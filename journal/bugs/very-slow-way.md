@@ -17,3 +17,6 @@
 **Open,** in `known_bug.save_behind_a_long_queue`. If large packets queue for seconds while small ones pass, TCP times out, and the mesh takes the way for stuck. Each new connection is proven at once and adds to the queue: there were 20 after 12 s.
 We tried making no new bulk connection while one or two old ones were still open. Of six saves at 300 to 400 kbit/s, five and four then went through, against three, and they took up to 116 s.
 That was too little for its risk, since fresh calls are how the mesh finds a network that has healed. At 140 to 200 kbit/s with the default timeout, [the full link acts as a cut](pings-behind-a-full-link.md) for the ranks themselves, with or without the fix.
+
+A second attempt took [the ranks' rule](../slow-links.md) to the mesh. A bulk way was not stuck for eight round trips after a connection had delivered a packet's worth with a round trip of over 0.2 s.
+At 200 kbit/s none of five saves went through, as none of three did without it, so it was not kept. The one that we read ended at the store's deadline: "a spare has not taken its share". The store's pieces must probably shrink with the rate too.
