@@ -55,9 +55,6 @@ const ReachabilityProbe::Findings& ReachabilityProbe::look(Time now) {
 
 // The rate of pings grows exponentially with time. Most series end early and cost little, and the rest send enough.
 void ReachabilityProbe::ping(Duration least_gap, Time now) {
-  // Enough have shown that small packets pass and large ones do not. More would only keep a full queue from taking one.
-  if (full_size_sent_ >= kPingsForLargePacketCut && lost() == 0)
-    least_gap = std::max(least_gap, first_ping_gap(timeout_));
   const Duration gap = std::max(first_ping_gap(timeout_) / (sent_ + 1), least_gap);
   due_ = now + jittered(gap, random_word());
   const int number = sent_++;

@@ -106,7 +106,11 @@ void StallDetector::on_timer(Time now) {
     lost_ += probe->lost();
     const Duration machine_gap =
         machine.may_have_paused && is_congested(now) ? std::max(gap, idle_ping_gap(settings_.failure_timeout)) : gap;
-    if (probe->due() <= now) probe->ping(machine.is_silent() ? machine_gap * machine.series : machine_gap, now);
+    // Enough have shown that only small packets pass. More would only keep a full queue from taking a large one.
+    const bool has_shown =
+        probe->full_size_sent() >= kPingsForLargePacketCut && probe->lost() == 0 && !is_congested(now);
+    const Duration own_gap = has_shown ? first_ping_gap(settings_.failure_timeout) : machine_gap;
+    if (probe->due() <= now) probe->ping(machine.is_silent() ? machine_gap * machine.series : own_gap, now);
     if (sockets >= max_sockets_) probe->keep_newest(std::max<size_t>(max_sockets_ / holders, 1));
     due_ = std::min(due_, probe->due());
   }
