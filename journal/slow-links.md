@@ -34,6 +34,36 @@ With or without evidence, a path that has been replaced in vain is replaced agai
 The detector is told when large packets last reached a machine, and sends none of its own there meanwhile. A stalled sender learns that from its target's acknowledgements, which speak for all the ranks of its host.
 For 10 s after congestion, only [the comparison of sizes](full-link.md#a-full-link) proves a cut of large packets.
 
+## Measured
+
+`tests/faults/run.py slow-link --plain 1` makes each row, on four cores that other jobs shared. Each is one run. Bytes are all that passed the link, headers and heartbeats too, over those of the puts: plain TCP has 1.05.
+
+| Load | Link, and its queue | Plain TCP, s | Before | Now |
+|---|---|--:|---|---|
+| One put of 1 MB | 1 Mbit/s, 20 ms | 8.3 | 15.9 s, 2.01 | 8.5 s, 1.08 |
+| 16 puts of 64 KiB | 1 Mbit/s, 200 ms | 9.2 | 29.0 s, 3.47 | 11.6 s, **1.40** |
+| 144 puts of 64 KiB | 10 Mbit/s, 20 ms | 16.8 | None in 30 s | 9.6 s, 1.27 |
+| The same | 10 Mbit/s, 500 ms | 8.2 | 18.1 s, 2.40 | 9.4 s, 1.25 |
+| 144 puts of 500 KB | 100 Mbit/s, 5 ms | 7.9 | 13.7 s, 2.40 | 8.3 s, 1.08 |
+| 1,024 puts of 500 KB | 1 Gbit/s, 20 ms | at least 4.3 | | 4.5 s, 1.06 |
+| An exchange of 518 KB among 8 ranks | 10 Mbit/s, 20 ms at the sender | 8.4 | | 7.7 s, 1.10 |
+| A scatter of 256 KiB to 32 ranks | The same | 6.3 | Unfinished after 30 s | 6.5 s, 1.10 |
+| A gather of 256 KiB from 256 ranks | 100 Mbit/s, 50 ms | at least 4.9 | | 5.2 s, 1.11 |
+| A gather of 128 KiB from 64 ranks | 10 Mbit/s, 50 ms | at least 6.1 | | 7.7 s, **1.33** |
+| The same | 10 Mbit/s, 100 packets | 6.3 | | **12 to 13.5 s, 1.9 to 2.1** |
+| The same | 10 Mbit/s, 1 s | 8.1 | | 12.6 s, **2.15**; a second run **lost rank 0** |
+
+The aim was twice TCP's time and 1.3 times the bytes. Where it is missed, most of the rest is [the failure detector's](bugs/probes-fill-a-very-slow-link.md).
+The first 0.3 s of congestion still look like a fault, and cost a pair one to four calls, and often a reset.
+
+In the middle of such a gather, a cut of all packets, of data or of large packets was answered in 2.1 to 2.6 s, with queues of 20 and 200 ms. With relays on, nobody failed (`run.py cut-of-a-slow-link`).
+
+| Steps a second of `halyard bench halo` on four hosts, in turn | Before | Now |
+|---|---|---|
+| No loss | 3,007 to 3,097 | 2,917 to 3,310 |
+| 1% loss of real packets | 100 to 135 | 107 to 149 |
+| 5% | 38 to 47 | 37 to 51 |
+
 ## Options
 
 | Option | Outcome |

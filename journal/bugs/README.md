@@ -73,6 +73,7 @@ These can hang or end a job, or cost time:
 - [A short pause behind a link that has just filled costs a rank](pause-behind-a-link-that-has-just-filled.md)
 - [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
 - [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
+- [A first put waited for 60 s if the reply to its call was cut](first-reply-is-cut.md)
 - [The failure detector's own packets fill a very slow link](probes-fill-a-very-slow-link.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
 - [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
@@ -135,7 +136,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [One rank cleared the snapshots of the others, and other gaps in the watch on files](snapshots-that-another-clears.md)
 - [Rows that steps add to a database or an archive came twice](rows-that-steps-add.md)
 - [Totals, static children and Fortran's pipes were wrong](totals-and-static-children.md)
-- [A first put waited for 60 s if the reply to its call was cut](first-reply-is-cut.md)
 - [Puts over a slow, full or damaging link never ended](puts-over-a-slow-link.md)
 - [A rank that was short of memory corrupted its heap, or aborted](full-memory-on-a-path.md)
 - [A wait saw another thread's plain store only after a second](plain-store-is-seen-late.md)

@@ -15,7 +15,7 @@ So every sender stalls, and goes on testing.
 | | Effect |
 |---|---|
 | The target says when large packets last came from the sender's machine, and no test is made meanwhile | 56 senders on 10 Mbit/s carry 1.33 times their bytes, against 1.48. It cannot help once no large packet gets in. |
-| Twelve lost large pings prove no cut for 10 s after congestion, and are then sent only four times a second | With 14 senders on 1 Mbit/s, a healthy rank was evicted in 6 runs of 6, with the MTU blamed. Now it was in none of 3, but the gather takes 28 s or more for 8. |
+| Twelve lost large pings prove no cut for 10 s after congestion, and are then sent only four times a second | With 14 senders on 1 Mbit/s, a healthy rank was evicted in 5 runs of 5, with the MTU blamed. Now it was in none of 3, but the gather takes 28 s or more for 8. |
 | A rest of 2 s after a comparison that has shown nothing | None, so it was not kept |
 
 **Untried.** The target could name one rank of each machine to make the test for all. That divides the load by the ranks on a host, and leaves the 3 s whole.

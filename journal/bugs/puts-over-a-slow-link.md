@@ -19,7 +19,7 @@ A sender could not see that its target's link was full, so it took each of TCP's
 | The gather of 64 MiB | 77 s | 6 s and 66 MiB |
 | 4 MiB with 5% of the packets damaged | An eviction | Under 1 s |
 
-**Tests.** `faults.slow_link`, `faults.slow_link_gather` and `faults.damaged_long_puts` fail without the fix. `faults.cut_of_a_slow_link` holds a real cut to the 3 s meanwhile.
+**Tests.** `faults.slow_link`, `faults.slow_link_gather` and `faults.damaged_long_puts` show it. `faults.cut_of_a_slow_link` holds a real cut to the 3 s meanwhile.
 In the simulator, `SlowLink.*` stages each rule, and `Simulation.KeepsThemUnderCongestion` breaks paths every 30 or 300 KiB for good.
 
 **Cost.** The protocol between ranks has version 6. A path that dies while its link is congested is left after up to 4 s, and a relay is called after 1 s where it was 0.2 s. A reset costs one more round trip.

@@ -90,7 +90,7 @@ halyard_fault_test(relay_behind_a_queue relay-behind-a-queue)
 halyard_fault_test(paused_survivor_is_told first-cause --restarts 1 --fault paused --second paused --step-ms 1)
 halyard_fault_test(crash_and_then_a_cut crash-and-then-a-cut)
 halyard_fault_test(first_reply_is_cut first-reply-is-cut)
-halyard_fault_test(first_reply_is_cut_with_no_relay first-reply-is-cut --relay off)
+halyard_fault_test(first_reply_is_cut_with_no_relay first-reply-is-cut --relay off --within 60) # of a start-up timeout of 600
 halyard_fault_test(relay_with_a_slow_timer relay-with-a-slow-timer)
 halyard_fault_test(crash_in_init crash-in-init)
 set_tests_properties(faults.crash_in_init faults.relay_with_a_slow_timer faults.first_reply_is_cut faults.crash_and_then_a_cut
@@ -142,3 +142,5 @@ halyard_known_bug(late_answer_to_a_save SOMETIMES SHOWS "the answer is late" COM
 halyard_known_bug(probes_fill_a_very_slow_link SOMETIMES SHOWS "in vain for the puts|a rank failed|carried too much"
                   COMMAND ${run} slow-link --pattern gather --hosts 8 --ranks 32 --size 32768 --queue-ms 200 --patience 25 --most-bytes 2
                   TRIGGER --mbit 1 CONTROL --mbit 100)
+halyard_known_bug(first_contact_across_a_cut_of_replies SOMETIMES SHOWS "the answer is late"
+                  COMMAND ${run} first-reply-is-cut TRIGGER --relay off)

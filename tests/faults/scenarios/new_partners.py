@@ -64,10 +64,10 @@ def first_contact_on_a_slow_route(setting, stage="connect", hosts=12, partner=3)
 
 
 @scenario()
-def first_reply_is_cut(setting, relay: str = "on") -> dict:
+def first_reply_is_cut(setting, relay: str = "on", within: float = 3) -> dict:
     """Host 2's longer packets do not reach host 1, whose rank then makes its first put there. A relay must carry it.
 
-    With no relay, the answer is due in 3 s.
+    With no relay, the answer is due `within` so many seconds. That 3 are not always enough is an open bug.
     """
     network, job = start(setting, "put", hosts=3, HALYARD_RELAY=relay)
     network.drop(network.between([network[2]], [network[1]]) + " ip protocol tcp meta length > 80")
@@ -77,9 +77,10 @@ def first_reply_is_cut(setting, relay: str = "on") -> dict:
         return {}
     release(job, "put")
     began = time.monotonic()
-    until(lambda: "rank 1 after put" in job.output(), lambda: f"an answer to the put:{job}", 20, interval=0.01)
+    until(lambda: "rank 1 after put" in job.output(), lambda: f"an answer to the put:{job}", 60, interval=0.01)
     seconds = time.monotonic() - began
-    expect("rank 1 after put: peer failed" in job.output() and seconds <= 3, f"after {seconds:.2f} s:{job}")
+    expect("rank 1 after put: peer failed" in job.output(), job.output())
+    expect(seconds <= within, f"the answer is late: {seconds:.2f} s")
     return {"answer_seconds": round(seconds, 2)}
 
 
