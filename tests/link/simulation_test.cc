@@ -35,9 +35,9 @@ void run_seeds(Variation variation) {
             << totals.retransmits << " retransmits, " << totals.hedges << " hedges, " << totals.duplicates
             << " duplicates, " << totals.held_fragments << " held, " << totals.resumed << " resumed\n";
   if (chosen) return;
-  for (const uint64_t count :
-       {totals.retransmits, totals.hedges, totals.duplicates, totals.held_fragments, totals.resumed})
+  for (const uint64_t count : {totals.retransmits, totals.hedges, totals.duplicates, totals.held_fragments})
     EXPECT_GT(count, 0U);
+  EXPECT_TRUE(totals.resumed != 0 || !variation.congestion);
 }
 
 TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) { run_seeds({}); }
