@@ -224,7 +224,7 @@ class Places {
                                                    : kStored});
     timeline_ = found.timeline, odometer_ = archive::Odometer(label), count_ = found.highest_count;
     if (own_) next_ = truth_[*own_];
-    if (!own_) next_ = {.step = counts_down_ ? 1000U : 0U}, odometer_.pass(next_.step);
+    if (!own_) next_ = {.step = counts_down_ ? 1000U : 0U, .begun_by = wish_.job}, odometer_.pass(next_.step);
     if (wish_.has_step && next_.job != wish_.job) next_.chosen_by = wish_.job;
     if (!wish_.has_step && next_.job != wish_.job) carry_choice_on();
     if (found.is_unwritten) save(0, false);
@@ -248,7 +248,9 @@ class Places {
 
   // Only a choice that was cut short leaves room for doubt, and so a label is read only for that.
   void carry_choice_on() {
-    const uint64_t sure = std::max(next_.chosen_by, latest_choice()), carried = timeline_.choice() / kTicksOfAJob;
+    const bool is_newer = own_ && truth_.is_newer_than(latest_choice(), *own_);
+    const uint64_t sure = is_newer ? 0 : std::max(next_.chosen_by, latest_choice());
+    const uint64_t carried = timeline_.choice() / kTicksOfAJob;
     const auto has_begun_it = [&](const auto* place) { return place->possible_choices.contains(carried); };
     EXPECT_TRUE(carried == sure || (carried > sure && std::ranges::any_of(in_reach(), has_begun_it)))
         << "it carries on the choice of job " << carried << ", and not that of job " << sure;
@@ -288,8 +290,12 @@ class Places {
 
   // One that is cut short may have reached either place, or neither.
   void save(uint64_t steps, bool is_cut_short) {
-    next_ = {own_, wish_.job, counts_down_ ? next_.step - steps : next_.step + steps, next_.steps_made + steps,
-             next_.chosen_by};
+    next_ = {own_,
+             wish_.job,
+             counts_down_ ? next_.step - steps : next_.step + steps,
+             next_.steps_made + steps,
+             next_.chosen_by,
+             next_.begun_by};
     const Id id = own_.emplace(truth_.add(next_));
     story_ += fmt::format("  saves step {}{}\n", next_.step, is_cut_short ? ", cut short" : "");
     odometer_.pass(next_.step);

@@ -19,6 +19,7 @@ class TrueHistory {
     uint64_t step = 0;
     uint64_t steps_made = 0;
     uint64_t chosen_by = 0;  // the latest job in its past that was told to go back
+    uint64_t begun_by = 0;   // the job that started its work afresh
   };
   // What one place has.
   struct Contents {
@@ -47,10 +48,15 @@ class TrueHistory {
     return merit(states_[one]) > merit(states_[other]);
   }
 
+  // Its work was begun later, in places that knew of no choice, so the user has never rejected it.
+  bool is_newer_than(uint64_t choice, Id id) const {
+    return states_[id].chosen_by == 0 && states_[id].begun_by > choice;
+  }
+
   // Whether the choice of that job has left it behind, as far as those states show.
   bool is_left_by(uint64_t choice, Id id, const std::set<Id>& among) const {
     const auto continues = [&](Id each) { return states_[each].chosen_by >= choice && descends(each, id); };
-    return states_[id].chosen_by < choice && std::ranges::none_of(among, continues);
+    return states_[id].chosen_by < choice && !is_newer_than(choice, id) && std::ranges::none_of(among, continues);
   }
   bool was_left_by(uint64_t choice, Id id) const {
     std::set<Id> all;
