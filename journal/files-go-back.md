@@ -8,6 +8,8 @@ That could never say what a restart does to a file, and it failed with other run
 
 ## Taking a file back
 
+This is how 0.3.0 did it. [Side files](side-files.md) have since replaced the stage.
+
 Each save notes a declared file's length and CRC. The calling thread only flushes and asks for the length. The new bytes are read and synced in the background, before the vote that lets any part leave.
 
 | Rule | What broke it |

@@ -1,6 +1,8 @@
 """The cases that the rule of side files has to be helped with: see journal/side-files.md."""
+import errno
 import gzip
 import os
+import shutil
 import stat
 import subprocess
 import sys
@@ -9,8 +11,9 @@ import unittest
 from pathlib import Path
 
 from declared_test import ONE_LOOP, WHOLE
-from harness import enter_private_namespaces
-from programs import FilesTest, numbers
+from faults.disk import Disk
+from harness import enter_private_namespaces, test_program
+from programs import IN_DOUBT, FilesTest, numbers
 from scripts import PYTHON
 
 
@@ -41,6 +44,11 @@ class Names(FilesTest):
         self.program(ONE_LOOP + "file.close(); assert not WRITES or os.system('rm -f report.gz; gzip report') == 0; reach('end')")
         self.lines(self.job("end"))
         self.assertEqual(gzip.decompress((self.folder / "report.gz").read_bytes()).decode(), WHOLE)
+
+    def test_what_the_program_changes_once_it_is_closed_stays(self) -> None:
+        self.program(ONE_LOOP + """file.close(); WRITES and open("report", "r+").write("H")
+loop(saving("later"), lambda step: reach(f"later{step}"))""")
+        self.assert_right(self.job("later8"), WHOLE.capitalize())
 
     def test_one_that_is_renamed_while_steps_write_it_is_named(self) -> None:
         self.program(ONE_LOOP.replace("reach(step, file)", "step == 2 and WRITES and os.rename('report', 'other'), reach(step, file)"))
@@ -226,10 +234,9 @@ class Snapshots(FilesTest):
         self.program(self.PROGRAM.replace("MORE", ""))
         self.assert_fails(self.job("11", options="", DIRECTORY="saved", EACH=200), "killed")
         self.assertLess(max(map(len, self.files().values())), 50_000)
-        (self.folder / "0-0").unlink()
-        (self.folder / "0-0").write_text("another's")
-        self.lines(self.job(DIRECTORY="saved", EACH=200))
-        self.assertEqual((self.snapshots(), self.side_files()), ({f"{step}-{each}": f"{step}\n" for step in range(12) for each in range(200)}, []))
+        (self.folder / "0-7").write_text("another's")
+        self.assert_in_doubt(self.job(DIRECTORY="saved", EACH=200), "the file '0-7' had bytes at the checkpoint")
+        self.assertEqual(self.snapshots(), {f"{step}-{each}": f"{step}\n" for step in range(12) for each in range(200)} | {"0-7": "another's"})
 
     def test_restarts_do_not_pile_up_copies_of_a_report(self) -> None:
         self.program(ONE_LOOP + "WRITES and say(sum(os.path.getsize(name) > 0 for name in os.listdir() if name.endswith('-moved')))")
@@ -296,6 +303,74 @@ class Containers(FilesTest):
         self.lines(self.job(options=""))
 
 
+class OpenBugs(FilesTest):
+    """Each is right with no kill, and wrong with status 0 after the one that the argument `dies` asks for."""
+
+    def assert_right_or_named(self, death: str, expected: str) -> None:
+        status, _, errors = self.outcome(self.job(death if "dies" in sys.argv else ""))
+        self.assertTrue(status == IN_DOUBT or self.text() == expected, f"status {status}, and other bytes: {errors}")
+
+    def test_line_after_the_only_save(self) -> None:
+        self.program(Points.BY_HAND.format("step == 3 and (checkpoint.save(4), checkpoint.wait()), print(step, file=file)"))
+        self.assert_right_or_named("3", WHOLE + "end\n")
+
+    def test_line_before_a_save_that_is_not_repeated(self) -> None:
+        self.program(Points.BY_HAND.format("print(step, file=file), step == 4 and not first and (checkpoint.save(4), checkpoint.wait())"))
+        self.assert_right_or_named("6", WHOLE + "end\n")
+
+    def test_heading_in_a_loop_with_no_step_calls(self) -> None:
+        self.program("""
+            def work(first):
+                print("heading", file=file)
+                for step in range(first, 12):
+                    print(step, file=file), checkpoint.save(step + 1), checkpoint.wait(), reach(step)
+            file, checkpoint = declared(), saving(interval=0)
+            checkpoint.run(work)""")
+        self.assert_right_or_named("6", WHOLE)
+
+    def test_added_file_that_steps_append_to(self) -> None:
+        self.program("""
+            file = halyard.add_file(open("report" if WRITES else os.devnull, "a"))
+            loop(saving(), lambda step: (print(step, file=file), reach(step, file)))""")
+        self.assert_right_or_named("8", numbers(12))
+
+
+class AddedDisks(FilesTest):
+    PROGRAM = """
+        name = os.environ.get("NAME", "report")
+        placed = os.open(name, os.O_WRONLY | os.O_CREAT)
+        halyard.add_file(name)
+        loop(saving(), lambda step: (os.pwrite(placed, b"%x" % step, step), reach(step)))
+        halyard.finalize(), os._exit(0)"""
+
+    def test_a_sync_that_has_failed_fails_every_later_save_and_the_job(self) -> None:
+        for error, expected in (0, (0, ["1", "2", "3", "4"])), (errno.EIO, (1, ["1"])), (errno.EROFS, (1, ["1"])):
+            self.assertEqual(self.outcome(self.start(error, program=test_program("files_failed_sync"), ranks=1))[:2], expected)
+
+    def test_a_job_that_has_ended_has_synced_it(self) -> None:
+        try:
+            disk = Disk(self.folder)
+        except SystemExit:
+            self.skipTest("this needs loop devices and ext4")
+        self.program(self.PROGRAM)
+        self.lines(self.job(NAME=disk.path / "report"))
+        disk.lose_power()
+        disk.restart()
+        self.assertEqual((disk.path / "report").read_text(), "0123456789ab")
+
+    def test_a_copy_on_another_machine_will_do_but_not_an_older_file(self) -> None:
+        self.program(self.PROGRAM)
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        (self.folder / "report").rename(self.folder / "on the first machine")
+        shutil.copytree(self.folder / "saved", self.folder / "saved too")
+        for directory, status in ("saved", 0), ("saved too", IN_DOUBT):
+            shutil.copy(self.folder / "on the first machine", self.folder / "report")
+            if status:
+                os.utime(self.folder / "report", (0, 0))
+            job = self.start("--uts", "sh", "-c", f"hostname spare && exec {PYTHON} main.py", program="unshare", DIRECTORY=directory)
+            self.assertEqual((self.outcome(job)[0], self.text()), (status, "0123456789ab"), job)
+
+
 class Mounts(FilesTest):
     def test_a_file_that_cannot_be_renamed(self) -> None:
         self.program(ONE_LOOP)
@@ -316,6 +391,6 @@ class Mounts(FilesTest):
 
 
 if __name__ == "__main__":
-    if any(word.startswith("Mounts") for word in sys.argv):
+    if any(word.startswith(("AddedDisks", "Mounts")) for word in sys.argv):
         enter_private_namespaces()
-    unittest.main()
+    unittest.main(argv=[word for word in sys.argv if word != "dies"])

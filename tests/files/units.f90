@@ -70,12 +70,19 @@ contains
 
   subroutine write_all(number, length)
     integer, intent(in) :: number, length
+    integer :: size
     if (is_brief()) call open_all(merge('append', 'rewind', way == 'closed'))
     write (text, *) number, repeat('.', length)
     write (stream, '(i0, a)') number, repeat('.', length)
     write (records) (number + each, each=1, length)
     write (bytes) (number + each, each=1, length)
-    if (.not. is_brief()) return
+    if (.not. is_brief()) then  ! the runtime remembers the size, and that a line is open
+      inquire (bytes, size=size)
+      write (bytes) size
+      if (mod(number, 20) == 19 .or. number < 0) write (stream, '(a)', advance='no') '+'
+      if (mod(number, 20) == 19 .or. number < 0) write (text, '(a)', advance='no') '+'
+      return
+    end if
     close (text)
     close (stream)
     close (records)

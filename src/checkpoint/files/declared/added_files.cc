@@ -8,19 +8,12 @@
 
 #include "base/error.h"
 #include "checkpoint/files/descriptor_facts.h"
-#include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
 namespace {
 
 bool is_written_by_place(const DeclaredNote& note) {
   return note.state == DeclaredNote::State::kAdded || note.state == DeclaredNote::State::kPlain;
-}
-
-// A further write may then get the same date.
-bool is_freshly_written(const FileFacts& facts) {
-  return std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(facts.written_at) <
-         kFileTimeTick;
 }
 
 // HDF5 locks a file against all others. A paused rank would keep that lock, and so keep its successor out.
@@ -147,7 +140,7 @@ void AddedFiles::at_first_call(uint64_t loop) {
       require_length(name, note->second);
       judge(name, note->second);
     }
-    if ((note == restored_.end() || note->second.is_changed == 0) && !is_freshly_written(facts))
+    if ((note == restored_.end() || note->second.is_changed == 0) && !is_freshly_written(facts.written_at))
       unchanged[name] = facts;
   }
 }

@@ -31,6 +31,13 @@ void ClosedFiles::allow_reopening() {
   for (auto& [name, record] : records_) record.origin = Record::Origin::kOpenedBeforeGoingBack;
 }
 
+bool ClosedFiles::is_untouched(const std::string& name, const Record& record, const FileFacts& facts) {
+  const DeclaredNote& note = record.note;
+  return note.state == DeclaredNote::State::kClosed &&
+         facts.is_as({.inode = note.inode, .length = note.bytes.length, .written_at = note.written_at}) &&
+         (!record.is_dated_too_coarsely || Versions().in(name, note.bytes, kUninterrupted));
+}
+
 void ClosedFiles::look_for(const std::string& name, Record& record, uint64_t number) {
   using enum DeclaredNote::State;
   DeclaredNote& note = record.note;
@@ -40,7 +47,8 @@ void ClosedFiles::look_for(const std::string& name, Record& record, uint64_t num
     SideFiles(name).take_name_again(note.inode);
     facts = FileFacts::of(name);
   }
-  if (facts.inode == note.inode && facts.length == note.bytes.length) {
+  if (is_untouched(name, record, facts)) {
+    record.is_dated_too_coarsely = false;
     if (!std::exchange(record.is_kept, true)) SideFiles(name).link(note.inode);
     return;
   }
@@ -124,12 +132,9 @@ std::optional<std::string> ClosedFiles::read_lists(DeclaredNotes& notes) {
 
 // A file that has not been touched since it was closed is not read again.
 bool ClosedFiles::is_in_place(const std::string& name, const DeclaredNote& note, const FileFacts& facts) const {
-  const auto vouches = [&](const DeclaredNote& closed) {
-    return closed.state == DeclaredNote::State::kClosed && closed.bytes == note.bytes &&
-           facts.is_as({.inode = closed.inode, .length = closed.bytes.length, .written_at = closed.written_at});
-  };
   const Record* const own = find(name);
-  if (vouches(note) || (own && vouches(own->note))) return true;
+  if (own ? own->note.bytes == note.bytes && is_untouched(name, *own, facts) : is_untouched(name, {note}, facts))
+    return true;
   return facts.length == note.bytes.length && Versions().in(name, note.bytes, kUninterrupted);
 }
 
@@ -140,15 +145,15 @@ bool ClosedFiles::take_back(const std::string& name, const DeclaredNote& note, V
   record.note.owner = DeclaredNote::Owner::kThisRank;
   FileFacts facts = FileFacts::of(name);
   if (note.state != DeclaredNote::State::kClosed) {
-    // The restart has made it again, but not the step that has removed it.
-    const bool is_made_again = known && known->note.has_digest() && known->note.inode == facts.inode;
+    // The restart has made it again, but not the step that has removed or changed it.
+    const bool is_made_again = known && is_untouched(name, *known, facts);
     if (is_made_again && note.state == DeclaredNote::State::kReplaced) return false;
     if (is_made_again) SideFiles(name).retire(facts.inode);
     put(name, std::move(record));
     return true;
   }
   if (!is_in_place(name, note, facts)) {
-    if (!facts.exists() && note.evidence == DeclaredNote::Evidence::kNotLookedFor) return false;
+    if (!known && note.evidence == DeclaredNote::Evidence::kNotLookedFor) return false;
     const SideFiles sides(name);
     std::optional<Version> version = versions.find(sides, note.bytes, facts, progress);
     if (!version) version = versions.in(name, note.bytes, progress);

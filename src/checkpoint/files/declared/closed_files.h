@@ -21,9 +21,10 @@ class ClosedFiles {
 
     DeclaredNote note;
     Origin origin{};
-    bool is_kept = false;   // by a side file, in case the program renames or removes it
-    uint64_t noted_at = 0;  // the number of the first save that may have noted it
-    std::string older{};    // see OpenFile::older
+    bool is_kept = false;                // by a side file, in case the program renames or removes it
+    bool is_dated_too_coarsely = false;  // for a change just after its closing to show; until a save has read it
+    uint64_t noted_at = 0;               // the number of the first save that may have noted it
+    std::string older{};                 // see OpenFile::older
   };
 
   const std::map<std::string, Record>& all() const { return records_; }
@@ -52,6 +53,7 @@ class ClosedFiles {
   void look_for(const std::string& name, Record& record, uint64_t number);
   void list_unlisted();
   void start_list_anew();
+  static bool is_untouched(const std::string& name, const Record& record, const FileFacts& facts);
   bool is_in_place(const std::string& name, const DeclaredNote& note, const FileFacts& facts) const;
 
   std::map<std::string, Record> records_;

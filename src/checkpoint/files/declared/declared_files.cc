@@ -95,7 +95,7 @@ void DeclaredFiles::open(Agent& agent, const std::string& path, int descriptor, 
     if (open_.contains(name) || (closed && closed->origin == ClosedFiles::Record::Origin::kOpened))
       fail(HALYARD_INVALID_ARGUMENT, "'{}' has been opened before; open it once, and keep it open while it is written",
            name);
-    const uint64_t key = mix(agent.bootstrap().launch().job, incarnation_);
+    const uint64_t key = mix(agent.job_id(), incarnation_);
     const OpenPointer open = std::make_shared<Open>(name, descriptor, std::move(hooks), key);
     open->incarnation = incarnation_;
     open->noted_at = saves_ + 1;
@@ -135,6 +135,7 @@ void DeclaredFiles::close_file(const OpenPointer& open) {
   closed_.put(file.name(), {.note = *note,
                             .origin = is_of_this_incarnation ? kOpened : kOpenedBeforeGoingBack,
                             .is_kept = !open->is_of_a_step && file.swap_link_for_copy(),
+                            .is_dated_too_coarsely = is_freshly_written(note->written_at),
                             .noted_at = open->noted_at,
                             .older = file.older()});
 }

@@ -50,9 +50,8 @@ void DeclaredLoop::share_after_recut(Agreement& agreement) {
   for (size_t at = 0; at < all.size(); at += room)
     if (const DeclaredNotes others = DeclaredNotes::decode(ByteView(all).subspan(at, room)); !others.is_empty())
       merge_declared_notes(others, notes);
-  notes.owner_of_listed = kWhoeverOpens;
-  for (auto& [name, note] : notes.files)
-    note.owner = group.members().self() == 0 ? kThisRankIfNoneOpens : kWhoeverOpens;
+  notes.owner_of_listed = group.members().self() == 0 ? kThisRankIfNoneOpens : kWhoeverOpens;
+  for (auto& [name, note] : notes.files) note.owner = notes.owner_of_listed;
 }
 
 void DeclaredLoop::restore(uint64_t step) {

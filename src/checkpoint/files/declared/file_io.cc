@@ -44,6 +44,10 @@ void require_synced(int result) {
 FileFacts FileFacts::of(const Fd& file) { return fresh_facts(file.get(), "", AT_EMPTY_PATH); }
 FileFacts FileFacts::of(const std::string& name) { return fresh_facts(AT_FDCWD, path_of_file(name).c_str(), 0); }
 
+bool is_freshly_written(int64_t written_at) {
+  return std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(written_at) < kFileTimeTick;
+}
+
 Fd open_to_read(const std::string& name) {
   Fd file(open(path_of_file(name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file && errno != ENOENT && errno != ENOTDIR && errno != ESTALE) or_throw(-1);

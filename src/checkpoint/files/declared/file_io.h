@@ -39,6 +39,9 @@ struct FileFacts {
   }
 };
 
+// Whether a further write might get the same date.
+bool is_freshly_written(int64_t written_at);
+
 // The result is empty if there is no such file.
 Fd open_to_read(const std::string& name);
 // It must not exist. It gets the mode and the group of `like`, if that does.

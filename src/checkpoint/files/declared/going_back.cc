@@ -279,7 +279,7 @@ void DeclaredFiles::resume_late(Open& open) {
   provisional_doubts_[name] = FileDoubt::kOpenedLate;
 }
 
-// Every member is past the point by now, so a file that none has touched is of a rank that has gone.
+// Every member is past the point by now, so a file that none has touched is now this one's.
 void DeclaredFiles::judge_unopened(uint64_t loop) {
   for (auto& [name, awaited] : awaited_) {
     DeclaredNote& note = awaited.note;
@@ -288,6 +288,11 @@ void DeclaredFiles::judge_unopened(uint64_t loop) {
     const FileFacts facts = FileFacts::of(name);
     if (!facts.is_as(facts_at_restore_[name]) || is_on_another_machine(note.machine)) continue;
     inherited_.insert(name);
+    if (note.state == NoteState::kClosed && facts.inode == note.inode && facts.written_at == note.written_at) {
+      ClosedFiles::Record record{note, ClosedFiles::Record::Origin::kRestored};
+      record.note.owner = NoteOwner::kThisRank;
+      closed_.put(name, std::move(record));
+    }
     if (facts.length == note.bytes.length) continue;
     doubts_.add(name, facts.length < note.bytes.length ? FileDoubt::kLost : FileDoubt::kOfFormerRank);
   }

@@ -41,6 +41,22 @@ bool make_mark(const std::string& name) {
   return static_cast<bool>(made);
 }
 
+// In a folder such as /tmp another user can make one, though not touch the file itself.
+std::set<std::string> hidden_files_in(const std::string& folder) {
+  const bool is_open_to_all = (FileFacts::of(folder).mode & S_ISVTX) != 0;
+  std::set<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator each(path_of_file(folder), error); each != fs::directory_iterator();
+       each.increment(error)) {
+    const std::string name = each->path().filename();
+    if (!name.starts_with('.')) continue;
+    struct stat facts {};
+    if (!is_open_to_all || (lstat(each->path().c_str(), &facts) == 0 && facts.st_uid == geteuid()))
+      names.insert(folder + name);
+  }
+  return names;
+}
+
 }  // namespace
 
 std::string name_of_declared_file(const std::string& path) {
@@ -171,11 +187,7 @@ std::vector<std::string> SideListing::all_of(const SideFiles& sides) {
   const std::string folder = stem.substr(0, stem.rfind('/') + 1);
   const auto [known, is_new] = by_folder_.try_emplace(folder);
   std::set<std::string>& names = known->second;
-  std::error_code error;
-  if (is_new)
-    for (fs::directory_iterator each(path_of_file(folder), error); each != fs::directory_iterator();
-         each.increment(error))
-      if (const std::string name = each->path().filename(); name.starts_with('.')) names.insert(folder + name);
+  if (is_new) names = hidden_files_in(folder);
   std::vector<std::string> found;
   for (auto each = names.lower_bound(stem); each != names.end() && each->starts_with(stem); ++each)
     if (each->find('.', stem.size()) == std::string::npos) found.push_back(*each);  // else it is of a longer name

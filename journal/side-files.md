@@ -1,0 +1,47 @@
+# A declared file is always just what the program has written
+
+**The problem.** In 0.3.0 a declared file kept its old bytes after a restart, and the program wrote to [a stage in memory](files-go-back.md) until flags said that it was safe to commit. Of 500 small random programs, 106 got other bytes than a calm run, with status 0.
+Models that tested 37323776 found [46 ways](bugs/declared-files-were-not-a-calm-runs.md) to show it. Most were one mistake: the library had to decide, at each close and each ending, whether the bytes on disk or those in the stage were the ones to keep, and at that time nobody knows.
+
+| Rule | Random programs that are right | Why not |
+|---|---|---|
+| The stage | 394 of 500 | It also needs copies for readers, a lock that tells them, a watch on `stat`, and the cutting of tails. |
+| Mend the stage's flags, case by case | Not built | Each of the 46 needed another flag, and a reader in another process can never be served. |
+| Cut the file at each restore | Not built again | An outer or finished loop restores first, and cuts what a later one has saved. |
+| **Side files** | 3,000 of 3,000 as a prototype of 124 lines; see below for the library | Chosen. It costs a copy at a restart. |
+
+## The rule
+
+1. Opening moves what is there to a side file, and makes a new one. So a set-up behaves as in a calm run, and a woken rank's descriptor no longer leads to the result.
+2. A save notes every declared file of the process, open or closed.
+3. When a restored loop comes to the *point* of its save, each noted file gets just its noted bytes, from whichever version has their CRC. What it held is put aside first, if a save has noted it.
+4. A side file goes when the synced file contains it, or when the process exits with 0 after its work. No right answer depends on that exit handler, only tidiness.
+5. What cannot go back is named, with status 65, and a calm run warns of it.
+6. A failed write or sync stays failed until the file has gone back.
+
+## What the rule has to be helped with
+
+| Case | What was done, and what was not |
+|---|---|
+| Where is the point? | A note says which of five kinds of call made the save. The first version had no kind for a save before any call, and took a repeated `save(0)` for its point, which dropped a heading. The wide random test found that. |
+| The point never comes, as after a save of the last step | A note has the range of the loop's *prologue*: what its body wrote before the first call. If the new bytes begin with the same, they are dropped. If not, the file is in doubt. Going by the length alone would allow a date, but would take a conditional heading's absence for a heading. |
+| The program reads its file just after the restore | Files that are open go back at the restore too, as in 0.3.0. Going back again at the point is then only a cut. |
+| Two objects are restored before a step | A restore leaves a file alone if the noted bytes are a prefix of what another object has given it. A counter of saves was the first idea, but a finished loop that saves again overtakes a later loop's count. |
+| A woken rank or a second job opens the name | Side files are named by inode, so each save, close and ending sees in one `stat` that its file was moved, and moves it back. Once a job has ended its side files are gone, so a rank that wakes later has nothing to move back. |
+| Two ranks open one name | An empty side file with the job's key, made by `O_EXCL`. The lock of 0.3.0 made the program's own `lockf` hang, and needed a lock service. |
+| A job is refused | It renames the old files back. A file that was emptied in place stays as it is, with its copy beside it. |
+| The program renames or removes a closed file | The first save that notes a file gives it a second name. A save also notes which closed files have gone, and syncs their folders: a random power cut had undone a rename. The link goes when no kept save can want it. |
+| `gzip` refuses a file with two names | A file that was opened outside any step, and has up to 256 MiB, gets a copy in place of the link when it is closed. Copying snapshots too would double what they take. |
+| Hard links, a mounted file, a folder with no right to create | The file is copied aside and emptied in place, and the copy lies in the job's folder if need be. A woken rank is not fenced off such a file. |
+| 60,000 closed files | Beyond 256, their notes go to a side file, and the checkpoint has its length and CRC. Whether those are still there is looked at only every 200 µs for each. If a save has not looked, a file that differs at the restore is in doubt, and is not brought back. Forgetting old files was simpler, but would pass a cleared folder. |
+| Another number of ranks | All members get all notes, and a file is taken back by whoever opens it. Member 0 takes over those that nobody has touched by the second save. |
+| Which side files may a job remove? | All of a file that it has finished, unless that is in doubt. Sparing those of other jobs would leave one behind for each job that is killed before its first save, and protects nothing: the finished job has replaced the file, as `fopen` would. |
+
+A file from `halyard_file_add` does not go back. The library holds a descriptor of its own, since Linux reports a failed write-back only to those that were open, and only once.
+It drops HDF5's `flock` on the file. Telling users to set `locking=False` would have left each program that lacks it to die beside a paused host.
+
+## What it costs
+
+COSTS
+
+The library's own figures for random programs: RANDOM
