@@ -77,7 +77,8 @@ contains
     write (records) (number + each, each=1, length)
     write (bytes) (number + each, each=1, length)
     if (.not. is_brief()) then  ! the runtime remembers the size, and that a line is open
-      inquire (bytes, size=size)
+      size = 0
+      if (way /= 'append') inquire (bytes, size=size)
       write (bytes) size
       if (mod(number, 20) == 19 .or. number < 0) write (stream, '(a)', advance='no') '+'
       if (mod(number, 20) == 19 .or. number < 0) write (text, '(a)', advance='no') '+'
