@@ -24,16 +24,18 @@ Models that tested 37323776 found [46 ways](bugs/declared-files-were-not-a-calm-
 | Case | What was done, and what was not |
 |---|---|
 | Where is the point? | A note says which of five kinds of call made the save. The first version had no kind for a save before any call, and took a repeated `save(0)` for its point, which dropped a heading. The wide random test found that. |
-| The point never comes, as after a save of the last step | A note has the range of the loop's *prologue*: what its body wrote before the first call. If the new bytes begin with the same, they are dropped. If not, the file is in doubt. Going by the length alone would allow a date, but would take a conditional heading's absence for a heading. |
+| The point never comes, as after a save of the last step | A note has the range of the loop's *prologue*: what its body wrote before the first call. If the new bytes begin with the same, they are dropped, unless the earlier run's later bytes show that they follow the steps. If neither fits, the file is in doubt. Going by the length alone would allow a date, but would take a conditional heading's absence for a heading. |
 | The program reads its file just after the restore | Files that are open go back at the restore too, as in 0.3.0. Going back again at the point is then only a cut. |
 | Two objects are restored before a step | A restore leaves a file alone if the noted bytes are a prefix of what another object has given it. A counter of saves was the first idea, but a finished loop that saves again overtakes a later loop's count. |
 | A woken rank or a second job opens the name | Side files are named by inode, so each save, close and ending sees in one `stat` that its file was moved, and moves it back. Once a job has ended its side files are gone, so a rank that wakes later has nothing to move back. |
 | Two ranks open one name | An empty side file with the job's key, made by `O_EXCL`. The lock of 0.3.0 made the program's own `lockf` hang, and needed a lock service. |
 | A job is refused | It renames the old files back. A file that was emptied in place stays as it is, with its copy beside it. |
 | The program renames or removes a closed file | The first save that notes a file gives it a second name. A save also notes which closed files have gone, and syncs their folders: a random power cut had undone a rename. The link goes when no kept save can want it. |
+| The program removes the file's folder, or declares it as an input | Side files lie in the job's own folder, if the file is below that on the same disk. At first they lay beside it, and a model tester's `rmdir` failed. |
+| Another rank reads a closed file | Members meet after a restore and not at the point, so closed files go back at the restore too, by a rename. The same tester had read half of one. |
 | `gzip` refuses a file with two names | A file that was opened outside any step, and has up to 256 MiB, gets a copy in place of the link when it is closed. Copying snapshots too would double what they take. |
 | Hard links, a mounted file, a folder with no right to create | The file is copied aside and emptied in place, and the copy lies in the job's folder if need be. A woken rank is not fenced off such a file. |
-| 60,000 closed files | Beyond 256, their notes go to a side file, and the checkpoint has its length and CRC. Whether those are still there is looked at only every 200 µs for each. If a save has not looked, a file that differs at the restore is in doubt, and is not brought back. Forgetting old files was simpler, but would pass a cleared folder. |
+| 60,000 closed files | Beyond 256, their notes go to a side file, and the checkpoint has its length and CRC. Whether those are still there is looked at only every 200 µs for each. If a save has not looked, a file that differs at the restore is in doubt, and is brought back only if it is missing. Forgetting old files was simpler, but would pass a cleared folder. |
 | Another number of ranks | All members get all notes, and a file is taken back by whoever opens it. Member 0 takes over those that nobody has touched by the second save. |
 | Which side files may a job remove? | All of a file that it has finished, unless that is in doubt. Sparing those of other jobs would leave one behind for each job that is killed before its first save, and protects nothing: the finished job has replaced the file, as `fopen` would. |
 
@@ -42,6 +44,19 @@ It drops HDF5's `flock` on the file. Telling users to set `locking=False` would 
 
 ## What it costs
 
-COSTS
+One rank and one kill, on four busy cores of a shared machine, one run each, so only large differences count. The small files lay on a tmpfs, with a save after every ten.
 
-The library's own figures for random programs: RANDOM
+| | 0.3.0 | Side files |
+|---|--:|--:|
+| 60,000 closed files: the steps | 244 s | 39 s |
+| The same with a plain `fopen` | 8 s | 16 s |
+| Memory of the rank | 99 MiB | 30 MiB |
+| Restart, until the first step | 0.4 s | 0.5 s |
+| `halyard_finalize` | 0.0 s | 1.1 s |
+| 10 GiB on ext4: the steps | 7 s | 26 s |
+| Restart, until the first step | 3 s | 25 s |
+| Closing and `halyard_finalize` | 2 s | 6 s |
+| Memory of the rank | 11 MiB | 12 MiB |
+
+The second and sixth rows do the same work in both versions, and so show how much the load differed. A restart reads the file as before, and now also writes it, and needs room for it twice until the repeated steps have been saved.
+

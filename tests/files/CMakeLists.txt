@@ -17,7 +17,8 @@ files_tests(declared_test.py OneLoop SeveralLoops OtherJobs OtherRanks Added Dis
 files_tests(side_files_test.py Names Points Wrappers Snapshots Containers AddedDisks Mounts)
 add_executable(files_failed_sync failed_sync.c)
 target_link_libraries(files_failed_sync PRIVATE halyard)
-foreach(bug line_after_the_only_save line_before_a_save_that_is_not_repeated heading_in_a_loop_with_no_step_calls added_file_that_steps_append_to)
+foreach(bug line_after_the_only_save line_before_a_save_that_is_not_repeated heading_in_a_loop_with_no_step_calls
+            another_rank_removes_it_during_a_save added_file_that_steps_append_to)
   halyard_known_bug(files.${bug} SHOWS "status 0, and other bytes" TRIGGER dies
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_SOURCE_DIR}/tests/checkpoint:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/side_files_test.py OpenBugs.test_${bug})

@@ -240,6 +240,7 @@ int main(int count, char** arguments) {
   must(halyard_rank(&rank));
   must(halyard_size(&ranks));
   start = atoi(getenv("ATTEMPT")) + (int)incarnation;
+  must(halyard_file_ignore("*.done")); /* whose bytes the test compares all the same */
   close_all();
   loops = 0;
   uint64_t sum = 1;

@@ -156,7 +156,7 @@ class Case:
         causes = set(re.findall(r"halyard: at rank \d+, the file '[^']+' (\w+ \w+ \w+ \w+)", self.said))
         allowed = {"could not be written"} if "fault full" in self.program else set()
         allowed |= {"may have a heading"} if " after " in self.program and "dated" in self.program else set()
-        return status == 65 and bool(causes) and causes <= allowed
+        return (status == 65 or status == 1 and "File too large" in self.said) and bool(causes) and causes <= allowed
 
 
 def seeds(count: int) -> range:

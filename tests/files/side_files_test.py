@@ -54,6 +54,22 @@ loop(saving("later"), lambda step: reach(f"later{step}"))""")
         self.program(ONE_LOOP.replace("reach(step, file)", "step == 2 and WRITES and os.rename('report', 'other'), reach(step, file)"))
         self.assert_in_doubt(self.job("8"), "the file 'report' had been renamed or removed at the checkpoint")
 
+    def test_its_folder_may_be_removed(self) -> None:
+        self.program("os.makedirs('scratch', exist_ok=True)" + ONE_LOOP + "file.close(); WRITES and (os.rename('scratch/r', 'done'), os.rmdir('scratch')); reach('end')")
+        self.assert_right(self.job("8 end", NAME="scratch/r"), WHOLE, "done")
+
+    def test_other_ranks_find_a_closed_one_as_at_the_save_once_they_have_restored(self) -> None:
+        self.program("""
+            with declared() as file:
+                print(halyard.incarnation(), file=file)
+            def work(first):
+                assert open("report").read() == "0\\n"
+                for step in range(first, 12):
+                    checkpoint.step(step), checkpoint.wait(), reach(step)
+            checkpoint = saving()
+            checkpoint.run(work)""")
+        self.assert_right(self.job("8"), "0\n")
+
     def test_links_and_the_mode_stay(self) -> None:
         self.program(ONE_LOOP)
         (self.folder / "scratch").mkdir()
@@ -95,6 +111,11 @@ class Points(FilesTest):
     def test_a_save_by_hand_after_a_step_and_after_the_last(self) -> None:
         self.program(self.BY_HAND.format(f"print(step, file=file), {self.SAVE}"))
         self.assert_right(self.job("5 end end"), WHOLE + "end\n")
+
+    def test_and_a_heading_that_only_step_0_writes_and_the_last_line_repeats(self) -> None:
+        text = self.BY_HAND.replace('print("heading"', 'first or print("heading"').replace('print("end"', 'print("heading\\nend"')
+        self.program(text.format(f"print(step, file=file), {self.SAVE}"))
+        self.assert_right(self.job("end"), WHOLE + "heading\nend\n")
 
     def test_a_save_by_hand_within_a_step(self) -> None:
         self.program(self.BY_HAND.format("print(step, file=file), step == 4 and (checkpoint.save(step), checkpoint.wait())"))
@@ -327,6 +348,25 @@ class OpenBugs(FilesTest):
             file, checkpoint = declared(), saving(interval=0)
             checkpoint.run(work)""")
         self.assert_right_or_named("6", WHOLE)
+
+    def test_another_rank_removes_it_during_a_save(self) -> None:
+        self.program("""
+            with declared("input") as file:
+                print("needed", file=file)
+            def work(first):
+                text = ""
+                for step in range(first, 12):
+                    while WRITES and step == 5 and not first and os.path.exists("input"):
+                        time.sleep(0.01)
+                    checkpoint.step(step)
+                    if step == 5 and not WRITES and os.path.exists("input"):
+                        text = open("input").read()
+                        os.remove("input")
+                    checkpoint.wait(), reach(step)
+                WRITES or open("report", "w").write(text)
+            checkpoint = saving()
+            checkpoint.run(work)""")
+        self.assert_right_or_named("8", "needed\n")
 
     def test_added_file_that_steps_append_to(self) -> None:
         self.program("""

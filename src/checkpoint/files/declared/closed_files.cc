@@ -5,6 +5,18 @@
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
+namespace {
+
+// Or each restart would leave another copy of what the set-up writes.
+void remove_if_alike(const std::string& name, const FileFacts& facts, const std::string& older, Prefix bytes,
+                     Versions& versions) {
+  if (FileFacts::of(older).length != bytes.length || !versions.in(older, bytes, kUninterrupted)) return;
+  const SideFiles sides(name);
+  sides.link(facts.inode);
+  if (sides.is_linked(facts.inode)) remove_side_file(older);
+}
+
+}  // namespace
 
 const ClosedFiles::Record* ClosedFiles::find(const std::string& name) const {
   const auto found = records_.find(name);
@@ -83,7 +95,7 @@ void ClosedFiles::list_unlisted() try {
   throw;
 }
 
-void ClosedFiles::save(DeclaredSave& save, uint64_t number, const std::set<uint64_t>& kept_saves) {
+void ClosedFiles::save(DeclaredSave& save, uint64_t number, FunctionRef<bool(uint64_t, uint64_t)> may_go_back_to) {
   if (list_ && FileFacts::of(list_->file()).links == 0) start_list_anew();  // its folder has been cleared
   const auto listed = static_cast<int64_t>(records_.size() - unlisted_.size());
   if (now() - looked_at_ >= listed * kTimeToLookForAListedFile) {
@@ -96,8 +108,7 @@ void ClosedFiles::save(DeclaredSave& save, uint64_t number, const std::set<uint6
   for (const LinkOfGoneFile& link : links_)
     if (link.gone_at == number) save.folders.insert(folder_of_name(link.name));
   std::erase_if(links_, [&](const LinkOfGoneFile& link) {
-    const auto needing = kept_saves.lower_bound(link.noted_at);
-    if (needing != kept_saves.end() && *needing < link.gone_at) return false;
+    if (may_go_back_to(link.noted_at, link.gone_at)) return false;
     SideFiles(link.name).unlink(link.inode);
     return true;
   });
@@ -152,18 +163,31 @@ bool ClosedFiles::take_back(const std::string& name, const DeclaredNote& note, V
     put(name, std::move(record));
     return true;
   }
-  if (!is_in_place(name, note, facts)) {
-    if (!known && note.evidence == DeclaredNote::Evidence::kNotLookedFor) return false;
+  const bool is_whole = is_in_place(name, note, facts);
+  // A saved step may have changed or removed it. If it is missing, a repeated one may also need it.
+  const bool is_guess = !is_whole && !known && note.evidence == DeclaredNote::Evidence::kNotLookedFor;
+  if (is_guess && facts.exists()) return false;
+  if (!is_whole) {
     const SideFiles sides(name);
     std::optional<Version> version = versions.find(sides, note.bytes, facts, progress);
     if (!version) version = versions.in(name, note.bytes, progress);
     if (!version) return false;
     facts = sides.replace_by(version->file, note.bytes.length, progress);
   }
+  if (known && !known->older.empty()) remove_if_alike(name, facts, known->older, note.bytes, versions);
   record.note.inode = facts.inode;
   record.note.written_at = facts.written_at;
   put(name, std::move(record));
-  return true;
+  return !is_guess;
+}
+
+void ClosedFiles::take_back_early(const std::string& name, DeclaredNote& note, Versions& versions, Progress progress) {
+  const bool is_known = records_.contains(name);
+  if (!is_known && (note.evidence != DeclaredNote::Evidence::kSeen || FileFacts::of(name).exists())) return;
+  if (!take_back(name, note, versions, progress)) return;
+  note.inode = records_.at(name).note.inode;
+  note.written_at = records_.at(name).note.written_at;
+  if (!is_known) erase(name);  // the loop's body may yet open it
 }
 
 }  // namespace halyard::checkpoint

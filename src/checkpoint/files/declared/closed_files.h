@@ -36,10 +36,14 @@ class ClosedFiles {
   void allow_reopening();
   void clear() { *this = {}; }
 
-  // `kept_saves` has the numbers of those that a restart may still go back to, and `number` is this one's.
-  void save(DeclaredSave& save, uint64_t number, const std::set<uint64_t>& kept_saves);
+  // `number` is this save's. `may_go_back_to` says whether a restart may still take one of those in a half-open range.
+  void save(DeclaredSave& save, uint64_t number, FunctionRef<bool(uint64_t, uint64_t)> may_go_back_to);
   // The name gets what the note says. False if no version has the noted bytes.
   bool take_back(const std::string& name, const DeclaredNote& note, Versions& versions, Progress progress);
+
+  // Before the point, for other ranks to read: if it is missing, or the set-up has written it. `note` gets its new
+  // facts.
+  void take_back_early(const std::string& name, DeclaredNote& note, Versions& versions, Progress progress);
 
   // Adds what their lists have to the notes' files. Returns the name of any list that is lost.
   static std::optional<std::string> read_lists(DeclaredNotes& notes);

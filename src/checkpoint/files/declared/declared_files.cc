@@ -99,8 +99,7 @@ void DeclaredFiles::open(Agent& agent, const std::string& path, int descriptor, 
     const OpenPointer open = std::make_shared<Open>(name, descriptor, std::move(hooks), key);
     open->incarnation = incarnation_;
     open->noted_at = saves_ + 1;
-    open->is_of_a_step =
-        std::ranges::any_of(loops_, [](const auto& each) { return each.second.stage == Loop::Stage::kInSteps; });
+    open->is_of_a_step = is_any_loop_in_steps();
     resume_late(*open);
     closed_.erase(name);
     open_[name] = open;
@@ -227,6 +226,7 @@ void DeclaredFiles::warn_of_own_disk(Agent& agent, const std::string& name) {
 
 void DeclaredFiles::put_back() {
   locked("put a declared file back", [&] {
+    if (has_had_calls_) return;  // the files then have this job's work
     has_put_back_ = true;
     for (const auto& [name, open] : open_)
       open->file.sides().give_name_back(open->file.identity().inode, open->file.older());
@@ -273,6 +273,7 @@ void DeclaredFiles::at_first_call(uint64_t loop, bool ends_prologue) {
   locked("look at a declared file", [&] {
     Loop& own = loops_[loop];
     own.stage = Loop::Stage::kInSteps;
+    has_had_calls_ = true;
     note_failed_flush(added_.flush_all());
     added_.at_first_call(loop);
     if (own.restored || !ends_prologue) return;
@@ -302,7 +303,19 @@ void DeclaredFiles::save_open_file(Open& open, uint64_t loop, DeclaredSave& save
                                describe_doubt(name, is_late ? FileDoubt::kOpenedLate : FileDoubt::kBehindBuffer));
 }
 
-// A loop in the prologue of another may save or end before that one's point.
+bool DeclaredFiles::is_any_loop_in_steps() const {
+  return std::ranges::any_of(loops_, [](const auto& each) { return each.second.stage == Loop::Stage::kInSteps; });
+}
+
+bool DeclaredFiles::may_go_back_to(uint64_t first_save, uint64_t end) const {
+  const auto is_within = [&](uint64_t number) { return number >= first_save && number < end; };
+  const auto closed = saves_of_closed_objects_.lower_bound(first_save);
+  return (closed != saves_of_closed_objects_.end() && is_within(*closed)) ||
+         std::ranges::any_of(
+             loops_, [&](const auto& each) { return std::ranges::any_of(each.second.latest_saves, is_within); });
+}
+
+// A loop in the prologue of another may save before that one's point.
 void DeclaredFiles::confirm_doubts() {
   const auto is_before_point = [](const auto& each) {
     return each.second.restored && each.second.stage == Loop::Stage::kBeforeAnyCall;
@@ -320,13 +333,11 @@ DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point) {
     Loop& own = loops_[loop];
     own.latest_saves = {own.latest_saves[1], ++saves_};
     if (++own.saves_since_restore == 2) judge_unopened(loop);  // each member has voted on the first
-    std::set<uint64_t> kept_saves;
-    for (const auto& [each, other] : loops_) kept_saves.insert(other.latest_saves.begin(), other.latest_saves.end());
 
     for (const auto& [name, awaited] : awaited_)
       if (awaited.note.owner != DeclaredNote::Owner::kWhoeverOpens) save.notes.files[name] = awaited.note;
     flush_open_files();
-    closed_.save(save, saves_, kept_saves);
+    closed_.save(save, saves_, [&](uint64_t first, uint64_t end) { return may_go_back_to(first, end); });
     added_.save(loop, save);
     own.lengths_at_save.clear();
     for (const OpenPointer& open : open_files()) {
@@ -376,7 +387,6 @@ void DeclaredFiles::finish(uint64_t loop, Progress progress) {
     loops_[loop].stage = Loop::Stage::kFinished;
     close_released_files();
     judge_unopened(loop);
-    confirm_doubts();
     for (const OpenPointer& open : open_files()) {
       open->file.flush();
       open->prologues.erase(loop);
@@ -390,6 +400,8 @@ void DeclaredFiles::forget(uint64_t loop) {
   const auto found = loops_.find(loop);
   if (found == loops_.end()) return;
   has_left_a_loop_ |= found->second.stage != Loop::Stage::kFinished;
+  if (!is_any_loop_in_steps())
+    saves_of_closed_objects_.insert(found->second.latest_saves.begin(), found->second.latest_saves.end());
   if (!found->second.restored || found->second.has_reached_point) loops_.erase(found);  // or a file may still need it
 }
 

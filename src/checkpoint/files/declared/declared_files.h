@@ -51,7 +51,7 @@ class DeclaredFiles {
   };
   // It changes no file, and throws HALYARD_MISMATCH if saved bytes are nowhere.
   Restored compare(DeclaredNotes notes, bool is_of_this_job, Progress progress);
-  // The restore has been refused, so each file that the set-up has opened gets back what it had.
+  // The restore has been refused, so each file that the set-up has opened gets back what it had, unless steps have run.
   void put_back();
   void restore(uint64_t loop, Restored restored, Progress progress);
   void start(uint64_t loop);
@@ -120,12 +120,15 @@ class DeclaredFiles {
   void close_released_files();
   std::optional<DeclaredNote> complete(Open& open);
   void save_open_file(Open& open, uint64_t loop, DeclaredSave& save);
+  bool is_any_loop_in_steps() const;
+  bool may_go_back_to(uint64_t first_save, uint64_t end) const;
   void confirm_doubts();
   void drop_links();
   void remove_side_files();
 
   // In going_back.cc.
   void require_version(const std::string& name, const DeclaredNote& note, Progress progress);
+  void take_closed_back_early(Restored& restored, Progress progress);
   void flush_for_going_back();
   static bool has_later_save(Open& open, uint64_t loop, const DeclaredNote& note, Progress progress);
   void take_all_back(uint64_t loop, Restored& restored, bool spares_later_saves, Progress progress);
@@ -154,9 +157,10 @@ class DeclaredFiles {
   Versions versions_;
   std::map<uint64_t, Loop> loops_;
   uint64_t saves_ = 0;
-  std::set<std::string> inherited_;  // from ranks that have gone, and opened by none
+  std::set<uint64_t> saves_of_closed_objects_;  // outermost ones, whose checkpoints may live on in a directory
+  std::set<std::string> inherited_;             // from ranks that have gone, and opened by none
   std::set<std::string> warned_of_;
-  bool has_begun_a_loop_ = false, is_only_rank_ = false;
+  bool has_begun_a_loop_ = false, has_had_calls_ = false, is_only_rank_ = false;
   bool has_left_a_loop_ = false;  // unfinished
   bool has_put_back_ = false, has_warned_of_own_disk_ = false;
 };

@@ -20,6 +20,22 @@ std::optional<Version> older_bytes_of(const OpenFile& file, uint64_t most, Progr
   return Version{file.older(), std::move(older), *bytes};
 }
 
+// How many of the bytes from `base` on are the prologue again. The program may write that only at step 0, so what the
+// earlier run wrote after the save has the last word.
+std::optional<uint64_t> repeated_bytes(const OpenFile& file, uint64_t base, const Version& version, Prologue prologue) {
+  const uint64_t saved = version.bytes.length;
+  const uint64_t later = version.file ? FileFacts::of(version.file).length - saved : 0;
+  const auto goes_on_as_before = [&](uint64_t offset) {
+    return file.has_bytes_of(version, {saved, saved + std::min(later, file.length() - std::min(offset, file.length()))},
+                             offset);
+  };
+  const uint64_t length = prologue.end - prologue.begin;
+  const bool begins_alike = file.has_bytes_of(version, prologue, base);
+  if (begins_alike && goes_on_as_before(base + length)) return length;
+  if (later != 0 && goes_on_as_before(base)) return 0;
+  return begins_alike ? std::optional(length) : std::nullopt;
+}
+
 FileDoubt doubt_of_loss(const DeclaredNote& note) {
   return is_on_another_machine(note.machine) ? FileDoubt::kElsewhere : FileDoubt::kLost;
 }
@@ -69,6 +85,7 @@ void DeclaredFiles::restore(uint64_t loop, Restored restored, Progress progress)
     Loop& own = enter(loop);
     added_.restore(loop, restored.files, restored.is_of_this_job, is_repeated);
     if (is_repeated) closed_.allow_reopening();
+    take_closed_back_early(restored, progress);
     if (restored.point == DeclaredNotes::Point::kStart || restored.point == DeclaredNotes::Point::kRestore) {
       take_all_back(loop, own.restored.emplace(std::move(restored)), !is_repeated, progress);
       own.has_reached_point = true;
@@ -83,6 +100,18 @@ void DeclaredFiles::restore(uint64_t loop, Restored restored, Progress progress)
     }
     own.restored = std::move(restored);
   });
+}
+
+// The members meet after a restore, but not at the point, and one may read what another has written.
+void DeclaredFiles::take_closed_back_early(Restored& restored, Progress progress) {
+  versions_.list_anew();
+  for (auto& [name, note] : restored.files) {
+    if (note.state != NoteState::kClosed || open_.contains(name)) continue;
+    const ClosedFiles::Record* const closed = closed_.find(name);
+    if (closed ? !closed->note.has_digest() : note.owner == NoteOwner::kWhoeverOpens) continue;
+    closed_.take_back_early(name, note, versions_, progress);
+    if (note.owner == NoteOwner::kThisRankIfNoneOpens) facts_at_restore_[name] = FileFacts::of(name);
+  }
 }
 
 // The program may have put a buffer of its own around a file.
@@ -258,10 +287,11 @@ void DeclaredFiles::make_up_for_point(Open& open, uint64_t loop, DeclaredNote no
   if (note.evidence == DeclaredNote::Evidence::kBehindBuffer) doubts_.add(file.name(), FileDoubt::kBehindBuffer);
   const std::optional<Version> version = version_for(open, note, progress);
   if (!version) return;
-  const bool is_proven =
-      is_known && (has_gone_back || !open.going_back) && file.has_bytes_of(*version, note.prologue, base);
-  if (written != 0 && !is_proven) doubts_.add(file.name(), FileDoubt::kUnplaced);
-  file.refill(*version, base + (is_proven ? repeated : 0), progress);
+  const bool is_comparable = is_known && (has_gone_back || !open.going_back);
+  const std::optional<uint64_t> dropped =
+      is_comparable ? repeated_bytes(file, base, *version, note.prologue) : std::nullopt;
+  if (written != 0 && !dropped) provisional_doubts_[file.name()] = FileDoubt::kUnplaced;
+  file.refill(*version, base + dropped.value_or(0), progress);
   open.going_back = {loop, version->bytes.length};
 }
 

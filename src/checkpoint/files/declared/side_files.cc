@@ -25,14 +25,23 @@ bool takes_no_new_file(const std::string& folder) {
   return faccessat(AT_FDCWD, folder.c_str(), W_OK, AT_EACCESS) != 0 && (errno == EACCES || errno == EPERM);
 }
 
-// If its own folder takes no new file, they lie in the one where the process began, or else among temporary files.
+bool is_on_disk_of_first_folder(const std::string& name) {
+  std::string folder = folder_of_name(name);
+  while (!FileFacts::of(folder).exists() && folder != "/") folder = folder_of_name(folder);
+  return FileFacts::of(folder).device == FileFacts::of(".").device;
+}
+
+// They lie in the folder where the process began, if the file is below that, so that the program may remove or rename
+// the file's own. They do so too if that takes no new file, and else lie among temporary files.
 std::string stem_of(const std::string& name) {
   const size_t cut = name.rfind('/') + 1;
   const std::string base = name.substr(cut);
-  const bool is_apart = takes_no_new_file(folder_of_name(name));
-  if (!is_apart && base.size() <= kLongestBase) return fmt::format("{}.{}{}", name.substr(0, cut), base, kSideMark);
-  std::string folder = is_apart ? "" : name.substr(0, cut);
-  if (is_apart && takes_no_new_file(path_of_file("."))) folder = fs::temp_directory_path() / "";
+  const bool is_below = cut > 0 && !name.starts_with('/') && is_on_disk_of_first_folder(name);
+  std::string folder = is_below && !takes_no_new_file(path_of_file(".")) ? "" : name.substr(0, cut);
+  if (takes_no_new_file(path_of_file(folder)))
+    folder = takes_no_new_file(path_of_file(".")) ? (fs::temp_directory_path() / "").native() : "";
+  if (folder.size() == cut && name.starts_with(folder) && base.size() <= kLongestBase)
+    return fmt::format("{}.{}{}", folder, base, kSideMark);
   return fmt::format("{}.{:016x}{}", folder, digest(std::as_bytes(std::span(name))), kSideMark);
 }
 
@@ -101,16 +110,25 @@ SideFiles::Emptied SideFiles::empty_in_place(Fd file, Progress progress) const {
   return {std::move(file), std::move(older)};
 }
 
-// `source` may be the file itself, which may be emptied in place.
+// A reader finds the old file or the new one. `source` may be the file itself, which may be emptied in place.
 FileFacts SideFiles::replace_by(const Fd& source, uint64_t length, Progress progress) const {
-  const FileFacts like = FileFacts::of(source);
-  const Emptied emptied =
-      FileFacts::of(name_).exists() ? make_empty(progress) : Emptied{make_file_like(name_, like), ""};
-  const Fd copy = like.is_same_file(FileFacts::of(emptied.file)) ? open_to_read(emptied.older) : Fd();
-  append_range(emptied.file, copy ? copy : source, 0, length, progress);
-  sync_data(emptied.file);
+  const FileFacts present = FileFacts::of(name_);
+  const std::string side = new_name("copy");
+  Fd file = make_file_like(side, present.exists() ? present : FileFacts::of(source));
+  append_range(file, source, 0, length, progress);
+  sync_data(file);
+  std::error_code error;
+  fs::create_directories(folder_of_name(name_), error);
+  if (present.exists()) link(present.inode);
+  const bool is_only_link_besides = !present.exists() || (is_linked(present.inode) && FileFacts::of(name_).links == 2);
+  if (!is_only_link_besides || rename(path_of_file(side).c_str(), path_of_file(name_).c_str()) != 0) {
+    const Fd copy = std::exchange(file, make_empty(progress).file);
+    append_range(file, copy, 0, length, progress);
+    sync_data(file);
+    remove_side_file(side);
+  }
   sync_folder(folder_of_name(name_));
-  return FileFacts::of(emptied.file);
+  return FileFacts::of(file);
 }
 
 void SideFiles::retire(uint64_t inode) const {
