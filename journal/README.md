@@ -156,6 +156,7 @@ describe the old one, which commit d20d084 has.
 | [files](files.md) | Whose is a checkpoint file, who may remove it, and how is it found on another machine? |
 | [files-that-no-save-sees](files-that-no-save-sees.md) | How is a file judged that a step opens and closes, or a child writes? And is CloverLeaf's report whole? |
 | [files-by-proof](files-by-proof.md) | When is an undeclared file proven right after a restart, and what can no library see? |
+| [side-files](side-files.md) | How does a declared file get a calm run's bytes in every program, and what does that cost? |
 | [files-go-back](files-go-back.md) | How does a program's output go back with its checkpoint, and when is a file in doubt? |
 | [fields](fields.md) | How does a job resume on other ranks, and how is a whole field moved? |
 | [balancing](balancing.md) | Which blocks suit uneven cells and uneven machines? |

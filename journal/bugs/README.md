@@ -7,6 +7,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
+- [Some saves by hand, and added files, can still repeat or lose a line](saves-by-hand-and-added-files.md)
 - [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
 - [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
 - [Inversions, Fortran and the examples resume wrongly](inversions-fortran-and-examples.md)
@@ -136,6 +137,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [One rank cleared the snapshots of the others, and other gaps in the watch on files](snapshots-that-another-clears.md)
 - [Rows that steps add to a database or an archive came twice](rows-that-steps-add.md)
 - [Totals, static children and Fortran's pipes were wrong](totals-and-static-children.md)
+- [Declared files were not those of a calm run](declared-files-were-not-a-calm-runs.md)
 - [Puts over a slow, full or damaging link never ended](puts-over-a-slow-link.md)
 - [A rank that was short of memory corrupted its heap, or aborted](full-memory-on-a-path.md)
 - [A wait saw another thread's plain store only after a second](plain-store-is-seen-late.md)

@@ -68,3 +68,19 @@ The locks that warned readers made `reading-a-file-hangs-without-a-lock-service`
 | `copied-job-folder-ends-with-65` | Another host and inode were taken for another file. | In a new job, one that is as long and no older is a copy. |
 
 **Tests.** `files.Containers` and `files.AddedDisks`.
+
+## What the new rule broke at first
+
+**Found by** a model that tested the side files before their release. The tests are in `files.Names` and `files.Points`, where a row says so.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A header that was filled in after the close was undone. | A save compares the date too, and reads a file whose date is too fresh to tell. | yes |
+| Another rank read half of a file that was going back. | Closed files go back at the restore, by a rename. | yes |
+| A last line that began like the heading was dropped. | The earlier run's later bytes decide, or the file is named. | yes |
+| The successor of a removed file was deleted. | It is put back, and named. | yes |
+| A job deleted its own result, which a second job had just moved aside. | It takes the name again first. | yes |
+| A file that a saved step had closed counted as open for good. | It counts as closed. | yes |
+| Side files kept a folder from being removed, and changed a declared input. | They lie in the job's folder. | yes |
+| Copies piled up: of what a set-up writes, in jobs with no loop, and after a resizing. | Each is removed. | in part |
+| Snapshots that lost steps had removed did not come back: of a closed object, among thousands, or on other ranks. | They do. Among thousands they are also named. | no |

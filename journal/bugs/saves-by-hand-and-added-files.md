@@ -9,3 +9,6 @@
 | A loop with no step calls writes a heading at the top of its body, to a file that was open before. | No call marks where the heading ends. | Comparing the new bytes with the file's first would blame every trace that begins with zeros. |
 | Another rank removes a closed file just after its own step call, before the writer's save has looked. | The save notes that it has gone. | Nothing: the members do not meet at a save. Let the writer remove it. |
 | Steps append to a file from `halyard_file_add`, or a kill comes while HDF5 changes its index. | Such a file is never taken back. | A copy at each save would cost what a restart of a declared file does, for each save. ext4 and NFS 3 have no shared extents, and ranks that share a file have no common moment at which to copy it. A longer file proves nothing, since writes by place grow it too. |
+
+These stay too, and have no expected failure yet. A loop with no step calls that opens a file after its restore ends with 65 though the file may be right, and a calm run does not warn if the file is closed again before the save.
+A refused job leaves a file with a second name emptied, and its bytes in a side file. A job that ends well removes the side files of an interrupted one that wrote the same name, whose resumption is then refused.

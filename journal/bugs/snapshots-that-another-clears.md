@@ -59,7 +59,6 @@ Each is wrong with status 0, as at 48d5a931.
 |---|---|
 | A wrapper keeps the folder, and removes just one file of a series, or a series that the steps thin out too | A process that ends may remove its own scratch file |
 | A worker was forked before Python imported the package. Or a program was started before `halyard_init`, or by a worker that is as old. | It has no watch |
-| Another process asks for a declared file's length, or its writer does by `fstat`, or by the `__xstat` of an older C library than the one that runs | Those are not watched |
 | The program has clang's static address sanitizer | That defines `fopen` in the executable, so there is no import |
 
 A right program is now named if somebody moves two or more snapshots away just once, between the last save and a restart.

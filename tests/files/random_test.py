@@ -152,10 +152,10 @@ class Case:
         return f"seed {self.seed}, {self.way}: {found} for {expected}, {str(wrong)[:600]}\n{self.program}\n{self.said}"
 
     def is_rightly_named(self, status: int, wrong: list[str]) -> bool:
-        """A write that is lost after the last save cannot be made again. Nor can a dated heading be told from later lines if no step is left."""
+        """A write that is lost after the last save cannot be made again. Nor can a heading always be told from later lines if no step is left."""
         causes = set(re.findall(r"halyard: at rank \d+, the file '[^']+' (\w+ \w+ \w+ \w+)", self.said))
         allowed = {"could not be written"} if "fault full" in self.program else set()
-        allowed |= {"may have a heading"} if " after " in self.program and "dated" in self.program else set()
+        allowed |= {"may have a heading"} if " after " in self.program else set()
         return (status == 65 or status == 1 and "File too large" in self.said) and bool(causes) and causes <= allowed
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from declared_test import ONE_LOOP, WHOLE
 from faults.disk import Disk
 from harness import enter_private_namespaces, test_program
-from programs import IN_DOUBT, FilesTest, numbers
+from programs import HEAD, IN_DOUBT, FilesTest, numbers
 from scripts import PYTHON
 
 
@@ -54,8 +54,40 @@ loop(saving("later"), lambda step: reach(f"later{step}"))""")
         self.program(ONE_LOOP.replace("reach(step, file)", "step == 2 and WRITES and os.rename('report', 'other'), reach(step, file)"))
         self.assert_in_doubt(self.job("8"), "the file 'report' had been renamed or removed at the checkpoint")
 
+    def test_one_that_a_saved_step_has_closed_may_be_renamed_after_a_restart(self) -> None:
+        self.program("""
+            file = declared()
+            def advance(step):
+                step < 3 and print(step, file=file), step == 3 and file.close()
+                step == 7 and WRITES and os.rename("report", "done"), reach(step)
+            halyard.ignore_files("done")
+            loop(saving(), advance)""")
+        self.assert_right(self.job("6 11"), numbers(3), "done")
+
+    def test_a_successor_of_one_that_has_gone_is_not_deleted(self) -> None:
+        self.program("""
+            declared().close()
+            loop(saving(), lambda step: (WRITES and step in (2, 7) and os.system("rm report" if step == 2 else "echo new >report"), reach(step)))""")
+        self.assert_in_doubt(self.job("11"), "the file 'report'")
+        self.assertEqual(self.text(), "new\n")
+
+    def test_another_job_opens_it_between_finalize_and_exit(self) -> None:
+        self.write("halyard.init(); halyard.open_file('report'); os._exit(1)", "other.py")
+        self.write(HEAD + ONE_LOOP + "file.close(); halyard.finalize()\nsay = lambda *words: print(*words, flush=True)\nWRITES and hold('go')")
+        job = self.job()
+        job.await_matches("holding go", 1)
+        self.assertEqual(self.outcome(self.start("other.py", ranks=1))[0], 1)
+        (self.folder / "go").touch()
+        self.assert_right(job, WHOLE)
+
+    def test_a_job_with_no_loop_leaves_no_side_file(self) -> None:
+        self.program("with declared() as file: file.write('new')")
+        (self.folder / "report").write_text("old")
+        self.assert_right(self.job(), "new")
+
     def test_its_folder_may_be_removed(self) -> None:
-        self.program("os.makedirs('scratch', exist_ok=True)" + ONE_LOOP + "file.close(); WRITES and (os.rename('scratch/r', 'done'), os.rmdir('scratch')); reach('end')")
+        self.program("os.makedirs('scratch', exist_ok=True)" + ONE_LOOP +
+                     "file.close(); WRITES and (os.rename('scratch/r', 'done'), os.rmdir('scratch')); reach('end')")
         self.assert_right(self.job("8 end", NAME="scratch/r"), WHOLE, "done")
 
     def test_other_ranks_find_a_closed_one_as_at_the_save_once_they_have_restored(self) -> None:
@@ -116,6 +148,7 @@ class Points(FilesTest):
         text = self.BY_HAND.replace('print("heading"', 'first or print("heading"').replace('print("end"', 'print("heading\\nend"')
         self.program(text.format(f"print(step, file=file), {self.SAVE}"))
         self.assert_right(self.job("end"), WHOLE + "heading\nend\n")
+        self.assert_in_doubt(self.job("11"), "the file 'report' may have a heading twice")
 
     def test_a_save_by_hand_within_a_step(self) -> None:
         self.program(self.BY_HAND.format("print(step, file=file), step == 4 and (checkpoint.save(step), checkpoint.wait())"))

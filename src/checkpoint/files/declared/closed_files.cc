@@ -53,6 +53,10 @@ bool ClosedFiles::is_untouched(const std::string& name, const Record& record, co
 void ClosedFiles::look_for(const std::string& name, Record& record, uint64_t number) {
   using enum DeclaredNote::State;
   DeclaredNote& note = record.note;
+  if (note.state == kGone && FileFacts::of(name).exists()) {  // it has a successor
+    note.state = kReplaced;
+    unlisted_.insert(name);
+  }
   if (note.state != kClosed) return;
   FileFacts facts = FileFacts::of(name);
   if (facts.inode != note.inode) {
@@ -158,7 +162,12 @@ bool ClosedFiles::take_back(const std::string& name, const DeclaredNote& note, V
   if (note.state != DeclaredNote::State::kClosed) {
     // The restart has made it again, but not the step that has removed or changed it.
     const bool is_made_again = known && is_untouched(name, *known, facts);
-    if (is_made_again && note.state == DeclaredNote::State::kReplaced) return false;
+    const bool was_looked_for = note.evidence != DeclaredNote::Evidence::kNotLookedFor;
+    if (is_made_again && (note.state == DeclaredNote::State::kReplaced || (!was_looked_for && !known->older.empty()))) {
+      SideFiles(name).give_name_back(facts.inode, known->older);
+      erase(name);
+      return false;
+    }
     if (is_made_again) SideFiles(name).retire(facts.inode);
     put(name, std::move(record));
     return true;

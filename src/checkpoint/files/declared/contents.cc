@@ -65,6 +65,11 @@ void Contents::remove_sources_within(uint64_t length, Progress progress) {
   std::erase_if(sources_, is_within);
 }
 
+bool Contents::has_source() {
+  const std::lock_guard lock(mutex_);
+  return !sources_.empty();
+}
+
 std::vector<Contents::Source> Contents::pass_to(const Fd& copy) {
   const std::lock_guard lock(mutex_);
   if (copy) or_throw(dup3(copy.get(), file_.get(), O_CLOEXEC));

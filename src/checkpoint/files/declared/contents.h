@@ -30,6 +30,7 @@ class Contents {
   void sync(uint64_t length, const std::string& folder, std::set<std::string>& synced_folders);
   // Removes each source that the first `length` bytes contain. They must be synced.
   void remove_sources_within(uint64_t length, Progress progress);
+  bool has_source();
   // Linux reports a failed write once, and then takes the pages for written. So the errno stays.
   int error() const { return error_; }
 

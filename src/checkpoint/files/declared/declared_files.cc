@@ -122,21 +122,25 @@ void DeclaredFiles::close(int descriptor, bool is_abandoned) {
 
 // The program has flushed it.
 void DeclaredFiles::close_file(const OpenPointer& open) {
-  using enum ClosedFiles::Record::Origin;
   OpenFile& file = open->file;
   const bool is_of_this_incarnation = open->incarnation == incarnation_;
   file.let_go();
   open_.erase(file.name());
   if (!is_of_this_incarnation && !open->going_back) return;  // a set-up that closes it before it opens it again
   if (is_of_this_incarnation) make_up_for_points(*open);
-  const std::optional<DeclaredNote> note = complete(*open);
+  record_as_closed(*open, false);
+}
+
+void DeclaredFiles::record_as_closed(Open& open, bool is_kept) {
+  using enum ClosedFiles::Record::Origin;
+  const std::optional<DeclaredNote> note = complete(open);
   if (!note) return;
-  closed_.put(file.name(), {.note = *note,
-                            .origin = is_of_this_incarnation ? kOpened : kOpenedBeforeGoingBack,
-                            .is_kept = !open->is_of_a_step && file.swap_link_for_copy(),
-                            .is_dated_too_coarsely = is_freshly_written(note->written_at),
-                            .noted_at = open->noted_at,
-                            .older = file.older()});
+  closed_.put(open.file.name(), {.note = *note,
+                                 .origin = open.incarnation == incarnation_ ? kOpened : kOpenedBeforeGoingBack,
+                                 .is_kept = is_kept || (!open.is_of_a_step && open.file.swap_link_for_copy()),
+                                 .is_dated_too_coarsely = is_freshly_written(note->written_at),
+                                 .noted_at = open.noted_at,
+                                 .older = is_kept ? "" : open.file.older()});
 }
 
 // The program's call has returned long ago, so a failure is only a doubt.
@@ -435,14 +439,15 @@ void DeclaredFiles::drop_links() {
 }
 
 // Unless its status shows that the program has done all its work, a later loop's checkpoint may still need a side file.
-// A rank that has begun no loop may be leaving for another's error in the set-up.
 void DeclaredFiles::end(bool is_finalized) {
   locked("write a declared file", [&] {
     const auto is_finished = [](const auto& each) { return each.second.stage == Loop::Stage::kFinished; };
     const bool have_loops_ended = has_begun_a_loop_ && !has_left_a_loop_ && std::ranges::all_of(loops_, is_finished);
     if (process_ != 0 && process_ != getpid()) return;
     if (!is_finalized && !have_loops_ended) return;
-    if (std::exchange(has_put_back_, false)) return take_names_again();
+    const bool was_refused = has_put_back_;
+    take_names_again();
+    if (was_refused) return;
     confirm_doubts();
     for (const OpenPointer& open : open_files()) {
       throw_if_failed(open->file.flush());
@@ -451,16 +456,20 @@ void DeclaredFiles::end(bool is_finalized) {
     }
     if (!added_.is_empty()) flush_c_streams();  // which exit would do only after this
     throw_if_failed(added_.sync_all());
-    if (has_begun_a_loop_ || is_only_rank_) remove_side_files();
+    remove_side_files();
   });
 }
 
-// Those of a file that is in doubt may be the only ones with its saved bytes.
+// Those of a file that is in doubt may be the only ones with its saved bytes. A rank that has begun no loop may be
+// leaving for another's error in the set-up, so it spares those of a job that has not ended well.
 void DeclaredFiles::remove_side_files() {
   SideListing listing;
   const auto remove_those_of = [&](const std::string& name) {
     if (doubts_.all().contains(name) && !doubts_.is_ignored(name)) return;
-    for (const std::string& side : listing.all_of(SideFiles(name))) remove_side_file(side);
+    const std::vector<std::string> sides = listing.all_of(SideFiles(name));
+    const size_t own = open_.contains(name) ? 2 : 1;  // what it has moved aside, and its claim
+    if (!has_begun_a_loop_ && !is_only_rank_ && sides.size() > own) return;
+    for (const std::string& side : sides) remove_side_file(side);
   };
   for (const auto& [name, open] : open_) remove_those_of(name);
   for (const auto& [name, closed] : closed_.all()) remove_those_of(name);

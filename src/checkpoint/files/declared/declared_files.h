@@ -117,6 +117,8 @@ class DeclaredFiles {
   void take_names_again();
 
   void close_file(const OpenPointer& open);
+  // `is_kept` if a side file has its bytes.
+  void record_as_closed(Open& open, bool is_kept);
   void close_released_files();
   std::optional<DeclaredNote> complete(Open& open);
   void save_open_file(Open& open, uint64_t loop, DeclaredSave& save);
@@ -133,6 +135,7 @@ class DeclaredFiles {
   static bool has_later_save(Open& open, uint64_t loop, const DeclaredNote& note, Progress progress);
   void take_all_back(uint64_t loop, Restored& restored, bool spares_later_saves, Progress progress);
   void take_back(Open& open, uint64_t loop, DeclaredNote& note, Progress progress);
+  void count_as_closed(const OpenPointer& open);
   void take_back_unnoted(Open& open, uint64_t loop, NotesByName& notes, Progress progress);
   void take_back_closed(const std::string& name, uint64_t loop, const DeclaredNote& note, Progress progress);
   void take_back_removed(const OpenPointer& open, const DeclaredNote& note);
@@ -158,7 +161,7 @@ class DeclaredFiles {
   std::map<uint64_t, Loop> loops_;
   uint64_t saves_ = 0;
   std::set<uint64_t> saves_of_closed_objects_;  // outermost ones, whose checkpoints may live on in a directory
-  std::set<std::string> inherited_;             // from ranks that have gone, and opened by none
+  std::set<std::string> inherited_;  // from another number of ranks, so their side files are this one's to remove
   std::set<std::string> warned_of_;
   bool has_begun_a_loop_ = false, has_had_calls_ = false, is_only_rank_ = false;
   bool has_left_a_loop_ = false;  // unfinished

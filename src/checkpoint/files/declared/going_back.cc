@@ -31,6 +31,7 @@ std::optional<uint64_t> repeated_bytes(const OpenFile& file, uint64_t base, cons
   };
   const uint64_t length = prologue.end - prologue.begin;
   const bool begins_alike = file.has_bytes_of(version, prologue, base);
+  if (length != 0 && later == 0 && file.length() > base + length) return std::nullopt;  // either may be so
   if (begins_alike && goes_on_as_before(base + length)) return length;
   if (later != 0 && goes_on_as_before(base)) return 0;
   return begins_alike ? std::optional(length) : std::nullopt;
@@ -157,6 +158,7 @@ void DeclaredFiles::take_all_back(uint64_t loop, Restored& restored, bool spares
       take_back_removed(open, note);
     } else if (!spares_later_saves || !has_later_save(*open, loop, note, progress)) {
       take_back(*open, loop, note, progress);
+      if (note.state == NoteState::kClosed) count_as_closed(open);
     }
   }
   for (const OpenPointer& open : open_files()) {
@@ -197,6 +199,13 @@ void DeclaredFiles::take_back(Open& open, uint64_t loop, DeclaredNote& note, Pro
   open.must_end_as.reset();
 }
 
+// A saved step had closed it, which the restart does not repeat. The program keeps its descriptor.
+void DeclaredFiles::count_as_closed(const OpenPointer& open) {
+  open->file.let_go();
+  open_.erase(open->file.name());
+  record_as_closed(*open, open->file.contents()->has_source());
+}
+
 // A process that has rejoined has opened it after that save. Otherwise the checkpoint is from before it was declared.
 void DeclaredFiles::take_back_unnoted(Open& open, uint64_t loop, NotesByName& notes, Progress progress) {
   OpenFile& file = open.file;
@@ -212,6 +221,7 @@ void DeclaredFiles::take_back_unnoted(Open& open, uint64_t loop, NotesByName& no
 void DeclaredFiles::take_back_closed(const std::string& name, uint64_t loop, const DeclaredNote& note,
                                      Progress progress) {
   if (note.state == NoteState::kPlain) return;
+  if (note.owner == NoteOwner::kThisRankIfNoneOpens) inherited_.insert(name);
   const ClosedFiles::Record* const closed = closed_.find(name);
   const bool is_own =
       note.owner == NoteOwner::kThisRank || (closed && closed->origin == ClosedFiles::Record::Origin::kOpened);
@@ -317,7 +327,6 @@ void DeclaredFiles::judge_unopened(uint64_t loop) {
     note.owner = NoteOwner::kWhoeverOpens;
     const FileFacts facts = FileFacts::of(name);
     if (!facts.is_as(facts_at_restore_[name]) || is_on_another_machine(note.machine)) continue;
-    inherited_.insert(name);
     if (note.state == NoteState::kClosed && facts.inode == note.inode && facts.written_at == note.written_at) {
       ClosedFiles::Record record{note, ClosedFiles::Record::Origin::kRestored};
       record.note.owner = NoteOwner::kThisRank;
