@@ -26,4 +26,6 @@ Looking for holes in the file would miss a gap within one block, and blame zeros
 
 **Test.** Two cases of `files.FromFortran`. Without the fix, those get status 65 for a wrong reason, where the check's real disk gave 0.
 
-**What is left.** A runtime that is linked statically is not watched. Nor is a unit that Fortran's own `OPEN` has opened, which loses lines as it would without Halyard.
+A static runtime's calls of `write` are those of the program that contains it, so they are now watched in all code that links the Fortran module. `O_APPEND` would have shown the gap with no hook, but an unformatted record's length is written after the record.
+
+**What is left.** A static runtime in code that does not link the module is not watched. Nor is a unit that Fortran's own `OPEN` has opened, which loses lines as it would without Halyard.

@@ -91,9 +91,10 @@ class FromFortran(Compiled):
         self.assertEqual([name for name, one, other in zip(self.NAMES, calm, self.contents()) if one != other], [])
 
     def test_a_write_that_the_runtime_passes_over_fails_the_next_save(self) -> None:
-        status, _, errors = self.outcome(self.start(12, program=test_program("files_full_disk"), ranks=1, options="--restarts 1"))
-        self.assertEqual((status, "step 20 is not saved" in errors), (0, True), errors)
-        self.assertEqual((self.folder / "text").read_text(), "".join(f"{step:3000}\n" for step in range(30)))
+        for program in "files_full_disk", "files_full_disk_static":
+            status, _, errors = self.outcome(self.start(12, program=test_program(program), ranks=1, options="--restarts 1"))
+            self.assertEqual((status, "step 20 is not saved" in errors), (0, True), errors)
+            self.assertEqual((self.folder / "text").read_text(), "".join(f"{step:3000}\n" for step in range(30)))
 
     def test_after_the_last_save_such_a_write_puts_the_file_in_doubt(self) -> None:
         status, _, errors = self.outcome(self.start(22, program=test_program("files_full_disk"), ranks=1, options="--restarts 1"))

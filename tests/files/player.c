@@ -133,7 +133,6 @@ static void lose_writes(void) {
 /* Stands for ranks of the start before, which wake and write on through their descriptors. */
 static void wake_old_writers(void) {
   char command[] = "for old in .*.kept-*-moved; do [ -f $old ] && echo woken >>$old; done; true";
-  must(halyard_file_ignore(".*.kept-*"));
   need(rank != 0 || system(command) == 0, "waking");
 }
 
@@ -240,7 +239,8 @@ int main(int count, char** arguments) {
   must(halyard_rank(&rank));
   must(halyard_size(&ranks));
   start = atoi(getenv("ATTEMPT")) + (int)incarnation;
-  must(halyard_file_ignore("*.done")); /* whose bytes the test compares all the same */
+  must(halyard_file_ignore(".*.kept-*")); /* which wake_old_writers appends to */
+  must(halyard_file_ignore("*.done"));    /* whose bytes the test compares all the same */
   close_all();
   loops = 0;
   uint64_t sum = 1;

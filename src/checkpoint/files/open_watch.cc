@@ -138,12 +138,19 @@ auto diversions() {
                      "libgfortran.so.5",
                      is_in_library};
   };
+  // Such code may have the runtime within it.
+  const auto of_module_user = [&](const char* name, auto* replacement, auto** real) {
+    Diversion diversion = of_fortran(name, replacement, real);
+    diversion.library = "libhalyard-fortran.so.2";
+    return diversion;
+  };
   return std::array{of_fortran("free", watched_free, &real_free),
                     of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
                     of_fortran("_gfortran_st_close", close_watched_unit, &real_close_unit),
                     of_fortran("_gfortran_st_read", read_watched_unit, &real_read_unit),
                     of_fortran("_gfortran_st_write", write_watched_unit, &real_write_unit),
                     of_fortran("write", write_for_unit, &real_write_for_unit, true),
+                    of_module_user("write", write_for_unit, &real_write_for_unit),
                     HALYARD_OPEN_CALLS(LIST_CALLS) HALYARD_DESCRIPTOR_CALLS(LIST_CALLS) HALYARD_EXEC_CALLS(LIST_CALL)
                         MAPPING_CALL(LIST_CALL, mmap) MAPPING_CALL(LIST_CALL, mmap64)};
 }
