@@ -28,4 +28,4 @@ Looking for holes in the file would miss a gap within one block, and blame zeros
 
 A static runtime's calls of `write` are those of the program that contains it, so they are now watched in all code that links the Fortran module. `O_APPEND` would have shown the gap with no hook, but an unformatted record's length is written after the record.
 
-**What is left.** A static runtime in code that does not link the module is not watched. Nor is a unit that Fortran's own `OPEN` has opened, which loses lines as it would without Halyard.
+**What is left.** A static runtime in code that does not link the module is not watched.

@@ -132,7 +132,7 @@ static void lose_writes(void) {
 
 /* Stands for ranks of the start before, which wake and write on through their descriptors. */
 static void wake_old_writers(void) {
-  char command[] = "for old in .*.kept-*-moved; do [ -f $old ] && echo woken >>$old; done; true";
+  char command[] = "for old in .*.kept-*-moved; do [ -f \"$old\" ] && echo woken >>\"$old\"; done; true";
   need(rank != 0 || system(command) == 0, "waking");
 }
 
