@@ -67,6 +67,11 @@ class RunTests(InAFolder):
         run = self.run_tests("add_test(a true)\nadd_test(b true)\nset_tests_properties(b PROPERTIES LABELS unsanitized)", "tsan")
         self.assertEqual((run.returncode, set(self.outcomes(run))), (0, {"a", "b", "tsan/a"}), run.stdout)
 
+    def test_a_slow_script_runs_only_if_all_is_asked_for(self):
+        tests = "add_test(a true)\nadd_test(b true)\nset_tests_properties(b PROPERTIES LABELS only_in_all)"
+        self.assertEqual(set(self.outcomes(self.run_tests(tests))), {"a"})
+        self.assertEqual(set(self.outcomes(self.run_tests(tests, "--all"))), {"a", "b"})
+
     def test_a_short_run_keeps_every_plain_test_and_the_sanitized_ones_that_are_short_or_new(self):
         plain = {"short", "slow", "busy", "timed", "new"}
         tests = "".join(f"add_test({name} true)\n" for name in plain | {"race"}) + 'set_tests_properties(race PROPERTIES LABELS "a;sometimes")'
