@@ -7,18 +7,22 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
-- [Some saves by hand, and added files, can still repeat or lose a line](saves-by-hand-and-added-files.md)
+- [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
 - [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
 - [Inversions, Fortran and the examples resume wrongly](inversions-fortran-and-examples.md)
+- [A cut-off rank whose put is stuck in a page fault runs on beside its successor](blocked-lock-keeps-a-cut-off-rank-running.md)
 - [A Devito operator with a Function on a side strip never resumes, and nothing says so](devito-function-on-a-subdomain-never-resumes.md)
+- [`fg` wakes ranks that the job has given up](fg-continues-ranks-that-were-given-up.md)
 - [A Fortran checkpoint saves a deallocated field that was added by `halyard_checkpoint_add_grid`](fortran-add-grid-saves-a-freed-field.md)
 - [With fortran.md's numbering, `checkpoint export` gives the field of the step before](fortran-manual-exports-the-level-before.md)
 - [Fortran's `halyard_grid_write_npy` writes a deallocated field](fortran-write-npy-writes-a-freed-field.md)
 - [`--resume-step` for a task is forgotten if the survey is stopped before that task's turn](resume-step-of-a-waiting-task-is-forgotten.md)
 - [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
+- [A job that has shrunk loses its checkpoint with under a third of its machines](shrunk-job-loses-its-checkpoint-with-a-rack.md)
 - [`upgrade` of format 2 drops the command, so a job resumes another command's work](upgrade-gives-a-job-another-commands-work.md)
 - [An upgraded inner loop of format 2 starts afresh in silence](upgraded-inner-loop-of-format-2-starts-afresh.md)
+- [Some saves by hand, and added files, can still repeat or lose a line](saves-by-hand-and-added-files.md)
 - [On a full disk, gfortran drops output that is not declared, or with a static runtime](output-on-a-disk-that-was-full.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [Guesses about undeclared files erred both ways, and some calls cannot be seen](guesses-about-undeclared-files.md)
@@ -32,6 +36,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 These can hang or end a job, or cost time:
 
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
+- [A job's own beacon changes its declared input](beacon-changes-a-declared-input.md)
 - [A save that 0.1 never finished makes `verify` and `export` fail for good](cut-old-save-fails-verify-and-export-for-good.md)
 - [A drain of the relay succeeds, and the job then ends with its checkpoint](draining-the-relay-ends-the-job.md)
 - [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)

@@ -1,0 +1,77 @@
+#!/usr/bin/python3
+"""Three hosts and a spare. The launcher of host 2 gets Ctrl-Z, and the job goes on without it. Then it gets `fg`. Its old rank must write nothing more.
+CONTROL=1: the launcher alone is stopped, with SIGSTOP, and the host is cut off."""
+import signal
+from rig import CONTROL, Job, build, main, need, now, read, send
+
+PROGRAM = r'''
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <halyard.h>
+#include <linux/userfaultfd.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+uint32_t incarnation;
+void* write_result(void* unused) {
+  const int file = open("result", O_WRONLY | O_APPEND | O_CREAT, 0600);
+  for (struct timespec t; !clock_gettime(CLOCK_REALTIME, &t); usleep(10000)) dprintf(file, "%ld.%09ld %u\n", t.tv_sec, t.tv_nsec, incarnation);
+}
+int main(void) {
+  int rank;
+  void* target;
+  pthread_t thread;
+  if (halyard_init_resilient(NULL) || halyard_rank(&rank) || halyard_incarnation(&incarnation)) return 1;
+  if (halyard_alloc(65536, 64, &target)) return 1;
+  if (rank != 2) for (;; usleep(10000)) if (halyard_barrier(HALYARD_WORLD)) return 75;
+  pthread_create(&thread, NULL, write_result, NULL);
+  char* source = mmap(NULL, 65536, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  while (access("put", F_OK) || incarnation > 0) usleep(5000);
+  if (access("server-answers", F_OK)) {  /* a page fault that never ends, as on a file whose server is behind the cut */
+    const int faults = syscall(SYS_userfaultfd, 0);
+    if (ioctl(faults, UFFDIO_API, &(struct uffdio_api){.api = UFFD_API}) ||
+        ioctl(faults, UFFDIO_REGISTER, &(struct uffdio_register){{(size_t)source, 65536}, UFFDIO_REGISTER_MODE_MISSING})) return perror("userfaultfd"), 1;
+  }
+  halyard_put(HALYARD_DEFAULT_CONTEXT, target, source, 4096, 0);
+  pause();
+}
+'''
+
+
+def attempt(folder, program):
+    job = Job(folder, [program], 3, 3, HALYARD_IGNORE_FILES="result").start(spares=1)
+
+    def lines():
+        return [(float(t), int(inc)) for t, inc in map(str.split, read(f"{folder}/result").split("\n")[:-1])]
+
+    need(lambda: len(lines()) > 200, 40, "the job did not start")
+    need(lambda: lines()[-1][1] == 0, 0, "the job restarted by itself")
+    send([job.launchers[2].pid], signal.SIGSTOP if CONTROL else signal.SIGTSTP)
+    began = now()
+    if CONTROL:
+        job.network.cut_off([2])
+    need(lambda: sum(inc > 0 for _, inc in lines()) > 200, 60, "no incarnation followed")
+    send([job.launchers[2].pid], signal.SIGCONT)
+    count = len(lines())
+    need(lambda: len(lines()) > count + 300, 20, "the job stopped")
+    job.end()
+    first_new = min(t for t, inc in lines() if inc > 0)
+    late = [t - began for t, inc in lines() if inc == 0 and t > first_new]
+    return late, f"the new rank wrote from {first_new - began:.2f} s, and after that the old one wrote {len(late)} lines {[round(t, 3) for t in late[:3]]}"
+
+
+def scenario(folder):
+    program = build(f"{folder}/writer", PROGRAM)
+    for number in range(2 if CONTROL else 5):  # it is a race
+        late, line = attempt(f"{folder}/{number}", program)
+        if late:
+            break
+    return late, f"at try {number + 1}, {line}"
+
+
+main(scenario)
