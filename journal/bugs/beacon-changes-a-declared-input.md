@@ -6,6 +6,6 @@
 
 **How often.** 3 of 3; CONTROL=1 (no drain, only a kill) passes. 0.3.0 is right (1 of 1).
 
-**Cause.** the keepers rewrite the beacon in the working directory every second, and InputListing::list (src/archive/inputs.cc) counts it. It should skip that name.
+**Cause.** The keepers rewrite the beacon in the working directory every second, and InputListing::list (src/archive/inputs.cc) counts it. It should skip that name.
 
 **Test.** [`beacon-changes-a-declared-input`](../../tests/open/shapes/beacon-changes-a-declared-input.py), which is expected to fail.
