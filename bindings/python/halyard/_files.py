@@ -36,7 +36,7 @@ def _run_flush(argument: Any) -> int:
 def _follow_going_back(argument: Any, length: int) -> None:
     """A buffer remembers its offset, and an encoder whether it has written a byte order mark."""
     if (file := _opened.get(int(ffi.cast("uintptr_t", argument)))) is not None:
-        for stream in file, *(each() for each in wrappers.get(file.fileno(), ())):
+        for stream in filter(None, (file, *(each() for each in wrappers.get(file.fileno(), ())))):
             if isinstance(getattr(stream, "buffer", stream), io.BufferedWriter) and not stream.closed:  # and not a compressor
                 stream.seek(0, os.SEEK_END)
 
