@@ -19,7 +19,8 @@ A restart that has only restored the outer loop keeps the part that the store ga
 **A wrong guess.** With local disks a rank had one snapshot, and reused it. The first design kept that, and had the next save wait for the vote before it copied. But a member may need another's next step before it comes to that save, and both would wait.
 So the skipped snapshot stays.
 
-**Cost.** One thread and one round of one word for each skipped save, in the background. A second snapshot for a job with both `--checkpoint-dir` and this option. One more write to the directory at the end of each loop, inner ones too.
+**Cost.** One thread and one round of one word for each skipped save, in the background. 2,000 skipped saves on four ranks and four cores took 3.3 to 3.9 s, and 3.6 to 4.4 s in 0.3.0, in three alternating runs.
+A second snapshot for a job with both `--checkpoint-dir` and this option. One more write to the directory at the end of each loop, inner ones too.
 An object with no loop, whose latest save was skipped, is now destroyed together by its members.
 
 **What is left.** If one group has already begun the outer loop's next save while another stands, the vote fails, and that save cannot end either. The directory then has an older step.

@@ -18,5 +18,7 @@ After a recut each member checks the lists of the parts that it has read, which 
 What the job makes itself under `HALYARD_TRUST_INPUTS`, such as one file that is staged anew for each shot, is left out. Otherwise no such job could resume.
 
 **Cost.** A part grows by a path and 28 bytes or so for each former input, and inner loops carry the list too. A new job reads the finished shots' data once, in shares, as it does its own inputs.
+Since each save copies the list, the time grows with the square of the shots. 2,000 empty shots with an input each, on four ranks and four cores, took 10.8, 12.9 and 13.9 s in 0.3.0. They now took 16.2 s, 19.4 s and, in a run that was cut off, over 20 s.
+That is 2 to 5 ms a shot. Untried: encode the list once for the process, and only when it has grown.
 
 **What is left.** A survey's list of done tasks has only the inputs of `--input`, and not those that a task has declared itself.
