@@ -83,3 +83,8 @@ In the middle of such a gather, a cut of all packets, of data or of large packet
 - That a copied path need be closed only once its copy has made progress. If the old path woke first, it finished, and the copy was carried in full: 1.32 times the bytes, against 1.23 to 1.26.
 - That random loss never looks like congestion. With 5%, one exchange in three stood still for 0.8 s. Hence the rule for prompt fragments.
 - That a cut of large packets would end the evidence. Other senders keep the target crowded, so no relay was called, and a rank was evicted in both runs. The detector's proof now calls it.
+
+## What the simulator still finds
+
+Of seeds 2,000 to 7,000 of `Simulation.KeepsThemUnderCongestion`, none wrote a wrong byte, and all passed over modelled TCP. Four failed on paths that reorder or drop frames, as only `HALYARD_IMPAIR` does, and that also break every 30 KiB.
+Seed 3023 was only too slow. In 2790, 3829 and 4026 a path's backlog passed the simulator's limit, given long enough. They were not traced. Such paths are not asked about before a fragment is repeated, which may be why.
