@@ -7,6 +7,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
+- [A cut-off rank that calls `exec` is never stopped](exec-behind-a-cut-is-never-stopped.md)
+- [A cut-off rank that resigns runs on beside its successor](resigned-rank-outlives-a-cut.md)
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
 - [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
@@ -35,6 +37,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
+- [A one-way cut of a full link evicts a healthy rank, though a relay would help](one-way-cut-of-a-full-link-evicts-a-healthy-rank.md)
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
 - [A job's own beacon changes its declared input](beacon-changes-a-declared-input.md)
 - [A save that 0.1 never finished makes `verify` and `export` fail for good](cut-old-save-fails-verify-and-export-for-good.md)
