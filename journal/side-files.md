@@ -8,7 +8,7 @@ Models that tested 37323776 found [46 ways](bugs/declared-files-were-not-a-calm-
 | The stage | 394 of 500 | It also needs copies for readers, a lock that tells them, a watch on `stat`, and the cutting of tails. |
 | Mend the stage's flags, case by case | Not built | Each of the 46 needed another flag, and a reader in another process can never be served. |
 | Cut the file at each restore | Not built again | An outer or finished loop restores first, and cuts what a later one has saved. |
-| **Side files** | 3,000 of 3,000 as a prototype of 124 lines; see below for the library | Chosen. It costs a copy at a restart. |
+| **Side files** | 3,000 of 3,000 as a prototype of 124 lines. In the library, 3,000 of 3,000 while it was built, the last 1,200 of them on the final code | Chosen. It costs a copy at a restart. |
 
 ## The rule
 
