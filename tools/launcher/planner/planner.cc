@@ -29,9 +29,12 @@ Entry Planner::plan(const Record& record, const Survey& survey, const Periods& p
 
 // While the ranks watch each other and nothing is under way, no deadline is urgent.
 Duration Planner::rest(const Record& record) const {
+  const auto awaits_release = [](const World& world) { return !world.closed && !world.stragglers.empty(); };
+  if (!record.has_tasks() && awaits_release(record.worlds.at(0)))
+    return std::clamp<Duration>(record.hosts * kPlanGapPerHost, kPlanIntervalBeforeRelease, kPlanInterval);
   if (record.has_tasks() || !times_.contains(0) || times_.at(0).watched == kNever) return kPlanInterval;
   const World& world = record.worlds.at(0);
-  if (world.closed || world.move != 0 || !world.stragglers.empty()) return kPlanInterval;
+  if (world.closed || world.move != 0) return kPlanInterval;
   return std::clamp<Duration>(record.hosts * kCalmPlanIntervalPerHost, kPlanInterval, kLongestPlanInterval);
 }
 
