@@ -81,6 +81,7 @@ Near verdicts are gone, and with them [the held verdicts](hosts-lost-together.md
 - **We meant to send the ages to the leader.** A report is sent only when it changes, so an age in it grows stale by an unknown time. Letting each survivor do the waiting needs no such sum.
 - **The guard gave 3 s to a rank that had only called `exit`,** as to one that had finalized. No survivor's log would show that, so it now gets none.
 - **A wrapper can give the ranks a longer timeout than their launcher's,** or none. The keepers' waits would then be too short, so such ranks outlive no lease.
+- **A test of a lost leader then missed its 3.4 s,** in one seed. The survivors had answered in time, but the planner looked at the end of the launchers' lease only every 25 ms. It now looks every 2 ms while new ranks wait.
 
 ## What is left
 

@@ -9,9 +9,9 @@ Its record ends just before a lock, whose atomics go to single PEs. The other si
 
 **Cause,** by [the rules](../../docs/api.md#which-calls-fail). A put, get or atomic involves only its target, so rank 5's death did not fail that call. Rank 0's exit did, and the error names the target. So it is true, but not the first cause.
 
-**Fix.** `MembershipView::check` makes the errors of nearly every call. If the rank that it would name has exited, and another failed before, then under `--restarts` it names that one, as [`halyard_init` does](survivor-misses-the-cause.md).
-Without restarts the target is what a program needs to know, so the error still names it, and its message adds the earlier failure. A first verdict that is unconfirmed may be on a healthy rank, and is left out.
+**Fix.** `MembershipView::check` makes the errors of nearly every call. If the rank that it would name has exited, and another failed before, the message adds that earlier failure. The error's `rank` is still the target.
+We first put the earlier rank in its place under `--restarts`. `audit.ShortRun` failed at once: a program uses that field to tell a failed target from a call that something else has cut short. A first verdict that is unconfirmed may be on a healthy rank, and is left out.
 
-**Test.** `FailedPeer.IsNamedByAnAtomicOnASurvivorThatHasExited`, which was an expected failure, and `FailedPeer.IsNamedInPlaceOfASurvivorThatHasExitedOnlyInAJobWithRestarts`.
+**Test.** `FailedPeer.IsNamedByAnAtomicOnASurvivorThatHasExited`, which was an expected failure.
 
 **Cost.** None, since only a call that fails comes that far.

@@ -4,7 +4,7 @@ namespace halyard {
 
 Agent::Agent(Settings settings, Fd segment_file, const SharedData& shared_data, std::unique_ptr<Bootstrap> bootstrap)
     : core_(std::move(settings), std::move(segment_file), shared_data, std::move(bootstrap)),
-      view_(core_.job.endpoints, core_.bootstrap->launch().restarts),
+      view_(core_.job.endpoints),
       working_set_(last_level_cache_bytes() / core_.local_ranks()),
       progress_(core_, view_, [this](Progress::Locked& locked, const Error& error) { fencing_.resign(locked, error); }),
       completion_(size(), core_.bootstrap->launch().restarts, view_, progress_, working_set_),

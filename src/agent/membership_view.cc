@@ -46,7 +46,6 @@ Error MembershipView::error_with_cause(const Verdict& verdict) const {
   const bool may_follow_from_it = verdict.cause == HALYARD_CAUSE_EXITED && first.process != verdict.process &&
                                   first.cause != HALYARD_CAUSE_LEFT && first.cause != HALYARD_CAUSE_UNCONFIRMED;
   if (!may_follow_from_it) return error_for(verdict);
-  if (restarts_) return error_for(first);
   return {verdict, fmt::format("{}; before that, rank {} {}", error_for(verdict).what(), first.process.rank,
                                describe(first.cause))};
 }

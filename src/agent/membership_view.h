@@ -18,9 +18,7 @@ namespace halyard {
 // This process has *stopped* once it has been evicted, or has met an error that it cannot survive.
 class MembershipView {
  public:
-  // With `restarts`, the first failure ends every process, so the exits that follow it are no failures of their own.
-  explicit MembershipView(std::span<const Endpoint> endpoints, bool restarts = false)
-      : endpoints_(endpoints), restarts_(restarts) {}
+  explicit MembershipView(std::span<const Endpoint> endpoints) : endpoints_(endpoints) {}
 
   // Rises after each change, and takes no lock. While it is zero, no check can throw.
   uint64_t generation() const { return generation_.load(); }
@@ -39,7 +37,7 @@ class MembershipView {
   // Whether this process has stopped, or a rank that `chosen` picks has failed.
   bool has_lost(FunctionRef<bool(Rank)> chosen) const;
   // If so, throws the reason for stopping, or else the earliest of those failures. If that is an exit, the
-  // error names an earlier failure too, or with `restarts` in its place.
+  // message names an earlier failure too.
   void check(FunctionRef<bool(Rank)> chosen) const;
   void check_rank(Rank rank) const {
     check([rank](Rank failed) { return failed == rank; });
@@ -63,7 +61,6 @@ class MembershipView {
   Error error_with_cause(const Verdict& verdict) const;
 
   const std::span<const Endpoint> endpoints_;
-  const bool restarts_;
   std::atomic<uint64_t> generation_{0};
   mutable std::mutex lock_;
   std::vector<Verdict> verdicts_;
