@@ -3,6 +3,8 @@
 // have finished the second, because the verdict that a process exited can arrive before its leave message.
 #include "collective/finalize_barrier.h"
 
+#include <utility>
+
 #include "base/digest.h"
 #include "collective/grace_period.h"
 #include "collective/peer_states.h"
@@ -60,10 +62,14 @@ bool FinalizeBarrier::sync_in_world() {
       });
     });
   };
+  // A world that has had a mismatch may refuse every other call for good, so the callback gets it only once.
+  bool has_tried_world = false;
   const auto first_rounds = [&] {
     round();
-    once_all_are_in_(&world_);
-    has_called_back_ = true;
+    if (!std::exchange(has_tried_world, true)) {
+      once_all_are_in_(&world_);
+      has_called_back_ = true;
+    }
     round();
   };
   for (;;) {

@@ -404,8 +404,12 @@ void DeclaredFiles::forget(uint64_t loop) {
   const auto found = loops_.find(loop);
   if (found == loops_.end()) return;
   has_left_a_loop_ |= found->second.stage != Loop::Stage::kFinished;
-  if (!is_any_loop_in_steps())
-    saves_of_closed_objects_.insert(found->second.latest_saves.begin(), found->second.latest_saves.end());
+  try {
+    if (!is_any_loop_in_steps())
+      saves_of_closed_objects_.insert(found->second.latest_saves.begin(), found->second.latest_saves.end());
+  } catch (const std::bad_alloc&) {
+    return;  // a destructor calls this; the entry that stays keeps its saves' bytes as well
+  }
   if (!found->second.restored || found->second.has_reached_point) loops_.erase(found);  // or a file may still need it
 }
 
