@@ -181,7 +181,7 @@ class ManyHosts(InspectTest):
         hosts = self.cube("halo_hang", 17)
         with open(f"/proc/{hosts[1].pids_of(17)[0]}/environ") as environment:
             port = int(re.search(r"HALYARD_STATUS_PORT=(\d+)", environment.read())[1])
-        hello = b"HLYD\5\4\0\0".ljust(48, b"\0")
+        hello = b"HLYD\6\4\0\0".ljust(48, b"\0")
         with socket.create_connection(("127.0.0.1", port), HANG_SECONDS) as impostor, impostor.makefile("rb") as answer:
             impostor.sendall(hello + bytes(16))
             self.assertEqual(answer.read(), bytes(32))  # a refusal, and nothing that depends on the secret

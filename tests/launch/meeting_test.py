@@ -255,7 +255,7 @@ class Meeting(LaunchTest):
     def test_a_stranger_learns_nothing_that_depends_on_the_secret(self):
         self.host(0, 2, 2, MEMBER)
         self.listening()
-        for version in 1, 2, 3, 4, 5:
+        for version in 1, 2, 3, 4, 5, 6:
             hello = struct.pack("<4sBB", b"HLYD", version, 3).ljust(32, b"\0") + os.urandom(32)
             with socket.create_connection(("127.0.0.1", self.port)) as stranger, contextlib.suppress(ConnectionError):
                 stranger.sendall(hello)
