@@ -8,7 +8,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
 - [A cut-off rank that calls `exec` is never stopped](exec-behind-a-cut-is-never-stopped.md)
-- [A cut-off rank that resigns runs on beside its successor](resigned-rank-outlives-a-cut.md)
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
 - [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
@@ -39,7 +38,6 @@ These can hang or end a job, or cost time:
 
 - [A one-way cut of a full link evicts a healthy rank, though a relay would help](one-way-cut-of-a-full-link-evicts-a-healthy-rank.md)
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
-- [A job's own beacon changes its declared input](beacon-changes-a-declared-input.md)
 - [A save that 0.1 never finished makes `verify` and `export` fail for good](cut-old-save-fails-verify-and-export-for-good.md)
 - [A drain of the relay succeeds, and the job then ends with its checkpoint](draining-the-relay-ends-the-job.md)
 - [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)
@@ -138,6 +136,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A cut-off rank that resigns runs on beside its successor](resigned-rank-outlives-a-cut.md)
+- [A job's own beacon changes its declared input](beacon-changes-a-declared-input.md)
+- [The new code for files spun in `halyard_finalize`, and aborted when memory was short](finalize-spins-after-a-mismatch.md)
 - [A script that ended with `exec` sometimes waited for a minute, and failed](exec-after-a-wrapped-program.md)
 - [The watch on files harmed right programs](the-watch-harmed-programs.md)
 - [A rehearsal took an earlier run's bytes for its own](rehearsal-on-an-earlier-runs-bytes.md)

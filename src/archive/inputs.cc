@@ -9,6 +9,7 @@
 #include "archive/durable_files.h"
 #include "base/digest.h"
 #include "base/error.h"
+#include "base/file_names.h"
 
 namespace halyard::archive {
 namespace {
@@ -88,7 +89,7 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
                    facts.st_ctim.tv_nsec, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
     stamp_ = mix(stamp_, outline_, facts.st_dev);
   }
-  if (S_ISREG(facts.st_mode) || S_ISDIR(facts.st_mode)) note_change(path, facts.st_ctim);
+  if (S_ISREG(facts.st_mode)) note_change(path, facts.st_ctim);
   note_links(path);
   const std::pair<uint64_t, uint64_t> folder(facts.st_dev, facts.st_ino);
   if (!S_ISDIR(facts.st_mode) || std::ranges::count(around, folder) != 0) return;
@@ -97,6 +98,11 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
   for (std::filesystem::directory_iterator each(path, error), end; !error && each != end; each.increment(error))
     names.push_back(std::filesystem::path(name) / each->path().filename());
   if (error) fail_to_read_input(path, error.message());
+  // The job's own beacon is no input, and making it has changed the folder's date.
+  const auto is_beacon = [](const std::filesystem::path& each) {
+    return each.filename().native().starts_with(kBeaconPrefix);
+  };
+  if (std::erase_if(names, is_beacon) == 0) note_change(path, facts.st_ctim);
   // Kubernetes keeps a volume's files in a hidden folder that is named for the time, and has a link to each beside it.
   if (is_symlink(path / "..data", error))
     std::erase_if(names, [](const std::filesystem::path& each) { return each.filename().native().starts_with(".."); });

@@ -7,6 +7,9 @@
 
 namespace halyard {
 
+// How the name begins of the file that a job which has moved to spares keeps in its working directory.
+constexpr const char* kBeaconPrefix = ".halyard-running-";
+
 std::string name_of_file(const std::string& path);
 std::string name_of_resolved_file(const std::string& path);
 std::string path_of_file(const std::string& name);

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/digest.h"
+#include "base/file_names.h"
 #include "base/handles.h"
 
 namespace halyard::launcher::mesh {
@@ -67,7 +68,7 @@ struct Beacon::Shared {
 
 // The name is there for all to see, so it must not let them test guesses at the secret.
 Beacon::Beacon(Loop& loop, const Secret& secret, std::string_view how_started, const std::filesystem::path& folder)
-    : path_(folder / fmt::format(".halyard-running-{:016x}", digest(std::as_bytes(std::span(how_started))))),
+    : path_(folder / fmt::format("{}{:016x}", kBeaconPrefix, digest(std::as_bytes(std::span(how_started))))),
       next_look_(loop) {
   std::ranges::copy(secret.prove("beacon", {std::as_bytes(std::span(how_started))}), std::back_inserter(mark_));
 }

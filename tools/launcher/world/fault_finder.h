@@ -41,6 +41,8 @@ class FaultFinder {
 
   // No rank here has heard of a failure.
   bool is_calm() const { return witnesses_.empty() && !is_closed_; }
+  // Such a rank's detector has ended, so nothing of its own would stop it behind a cut.
+  bool has_any_resigned() const { return !resigned_.empty(); }
   bool is_at_fault(Rank rank) const { return witnesses_.contains(rank) && witnesses_.at(rank).fault; }
   // One that has only lost touch with the others may rejoin, if the job goes on with its host.
   bool must_go(const RankProcess& process) const;

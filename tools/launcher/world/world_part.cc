@@ -171,7 +171,7 @@ RunTimes::Ranks WorldPart::state_of_ranks() const {
   const bool are_whole = ranks_.processes().size() + run_->ended_well == run_->start.ranks.size();
   return {.are_running = is_running(),
           .are_calm = run_->fault_finder.is_calm(),
-          .are_watched = is_watched(),
+          .are_watched = is_watched() && !run_->fault_finder.has_any_resigned(),
           .have_finalized = run_->has_finalized && are_whole,
           .hear_of_cut = host_.options.tasks > 0 && run_->admission.page().cut_off != 0};
 }
