@@ -9,6 +9,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 - [A cut-off rank that calls `exec` is never stopped](exec-behind-a-cut-is-never-stopped.md)
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
+- [Undeclared files pass, or fail, at the edges of the proof](undeclared-files-at-their-edges.md)
 - [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
 - [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
 - [Inversions, Fortran and the examples resume wrongly](inversions-fortran-and-examples.md)
