@@ -19,6 +19,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A Fortran checkpoint saves a deallocated field that was added by `halyard_checkpoint_add_grid`](fortran-add-grid-saves-a-freed-field.md)
 - [With fortran.md's numbering, `checkpoint export` gives the field of the step before](fortran-manual-exports-the-level-before.md)
 - [Fortran's `halyard_grid_write_npy` writes a deallocated field](fortran-write-npy-writes-a-freed-field.md)
+- [Choices, former inputs, skipped saves and shots go wrong at their edges](checkpoint-rules-at-their-edges.md)
 - [`--resume-step` for a task is forgotten if the survey is stopped before that task's turn](resume-step-of-a-waiting-task-is-forgotten.md)
 - [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
 - [A job that has shrunk loses its checkpoint with under a third of its machines](shrunk-job-loses-its-checkpoint-with-a-rack.md)
