@@ -25,3 +25,8 @@ Each name is a script in [`tests/open`](../../tests/open/README.md), which is ex
 | Script | How it shows | Cause |
 |---|---|---|
 | `chosen-object-starts-afresh-beside-two-others` | After `--resume-step a:80,b:80,c:80`, only a and c save again. The next job starts b afresh, with a warning. | Each object's choice has its own date, and a's later saves carry c's. So b's chosen step seems older than a choice of the object before it. One job's choices should have one number. |
+
+## A test that has lost its case
+
+`Places.AChoiceThatOnlyTheDisksKnowOfLeavesItsAncestorToBeTaken` runs seed 354, which no longer reaches [its case](damaged-choice-gave-way.md). With the line that adds `rival.committed` taken out of `History::best`, all four tests of `Places` pass.
+Seed 3908 fails without that line ("it was refused, though it could have had step 44"), and passes with it. The test should run that seed too.
