@@ -26,11 +26,12 @@ Each script is [an expected failure](../../tests/open/README.md) until it is fix
 | [`undeclared-staged-snapshots-fail`](../../tests/open/declared/undeclared-staged-snapshots-fail.py) | Each step fills a folder and renames it. All are read and removed at the end. | A folder's rename makes nothing whole at the new name, so the reads are unproven, and the removal is a change. | right |
 | [`undeclared-snapshots-of-0-3-0-fail`](../../tests/open/declared/undeclared-snapshots-of-0-3-0-fail.py), by hand only | 0.3.0 has saved beside whole snapshots, which are read and removed at the end. So it is with an input that the job replaces at its end. The changelog lists neither. | `of_old_notes` has no dates and no inputs, so the reads are unproven. | right |
 
-## A missing warning
+## Other broken promises
 
 | Test | How it shows | Cause | 0.3.0 |
 |---|---|---|---|
 | [`undeclared-mapping-draws-no-warning`](../../tests/open/declared/undeclared-mapping-draws-no-warning.py) | Steps set their places in a `numpy.memmap`. A restart gives 65, and a calm run no warning. | `FileWatch::on_event` marks every mapped file as private, and `risks` and `next_warning` pass over those. | no warning either |
+| [`undeclared-rehearsal-hides-a-file`](../../tests/open/declared/undeclared-rehearsal-hides-a-file.py) | A rehearsal gets `SIGKILL` while a file that the program changes is put aside. The user's file is gone from its name, and nothing has said where it is. | `FilesPutAside` renames it to `.halyard-rehearsed-NAME`, and only its destructor puts it back. | moves no file |
 
 ## Seen once, with no script
 
