@@ -108,6 +108,10 @@ class NotInDoubt(Undeclared):
                      set_up="WRITES and halyard.incarnation() == 0 and open(name, 'w')")
         self.assert_right(self.job("7 8"), numbers(12))
 
+    def test_an_added_one_may_be_cut_back_to_nothing(self) -> None:
+        self.writing("halyard.add_file(open(name, 'a')); WRITES and file.truncate(2 * first)")
+        self.assert_right(self.job("3 8"), numbers(12))
+
     def test_one_that_is_appended_to_was_made_after_the_restart(self) -> None:
         self.writing("None", "step == 11 and print(step, file=globals().setdefault('kept', open(name, 'a')))")
         (self.folder / "report").unlink()
@@ -325,6 +329,13 @@ class ClearedByAnother(FilesTest):
         self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
         shutil.rmtree(self.folder / "out")
         self.lines(self.job("11", DIRECTORY="saved"))
+
+    def test_even_if_the_next_job_restarts_before_it_has_saved(self) -> None:
+        self.snapshots()
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        (self.folder / "out").rename(self.folder / "kept")
+        (self.folder / "out").mkdir()
+        self.lines(self.job("7", DIRECTORY="saved"))
 
 
 class PowerCut(FilesTest):
