@@ -188,7 +188,7 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
 void Process::own_until_finalize(std::shared_ptr<void> object, Close close) {
   const std::lock_guard lock(owned_mutex_);
   const void* const key = object.get();
-  owned_.emplace(key, Owned{std::move(object), std::move(close)});
+  owned_.emplace(key, Owned{std::move(object), std::move(close), ++objects_made_});
 }
 
 void Process::destroy_owned(const void* object) {
@@ -198,11 +198,23 @@ void Process::destroy_owned(const void* object) {
   if (entry) entry.mapped().close(true);
 }
 
+// Closing may wait for the other members, so all close in the order in which they made their objects together.
+void Process::close_owned(std::exception_ptr& first_error) {
+  const std::map<const void*, Owned> all = std::exchange(owned_, {});
+  for (uint64_t closed = 0;;) {
+    const Owned* next = nullptr;
+    for (const auto& [key, each] : all)
+      if (each.serial > closed && (!next || each.serial < next->serial)) next = &each;
+    if (!next) return;
+    closed = next->serial;
+    if (const std::exception_ptr own = capture_error([&] { next->close(false); }); !first_error) first_error = own;
+  }
+}
+
 void Process::leave() {
   completes_without_failure([&] { checkpoint::await_end_of_former_ranks(agent_); });
   std::exception_ptr error;
-  for (const auto& each : std::exchange(owned_, {}))
-    if (const std::exception_ptr own = capture_error([&] { each.second.close(false); }); !error) error = own;
+  close_owned(error);
   if (const std::exception_ptr own = capture_error([&] { checkpoint::OutputFiles::of_process().finalize(agent_); });
       !error)
     error = own;

@@ -78,6 +78,8 @@ class Process {
   void leave();
 
  private:
+  void close_owned(std::exception_ptr& first_error);
+
   Agent agent_;
   std::optional<Reachable> starting_{std::in_place, agent_};  // before the world's group, which waits for connections
   Groups groups_;
@@ -89,8 +91,10 @@ class Process {
   struct Owned {
     std::shared_ptr<void> object;
     Close close;
+    uint64_t serial;
   };
   std::map<const void*, Owned> owned_;
+  uint64_t objects_made_ = 0;
 };
 
 // The process is not destroyed at exit, because the program's other threads may still be inside a call.
