@@ -80,7 +80,7 @@ class Checkpoint:
         if _job.is_between_shots:
             raise ValueError("in the work of a Shots object, only a shot may make a Checkpoint; give this loop to its sum")
         if _job.sum_of_shot:  # it may be saved though its sum's arguments are not, so its name must tell it from others
-            name = f"{name or 'shot'}-{_job.sum_of_shot}"
+            name = f"{name or f'rank-{group.rank_of(0)}'}-{_job.sum_of_shot}"
         self._serial = next(_serials)
         self._state = State(vars(state) if isinstance(state, SimpleNamespace) else state, group)
         texts = {"directory": directory and os.fspath(directory), "name": name, "description": description,
