@@ -435,6 +435,7 @@ TEST(Places, ADamagedChoiceDoesNotGiveWay) {
 
 TEST(Places, AChoiceThatOnlyTheDisksKnowOfLeavesItsAncestorToBeTaken) {
   for (const bool loses_files : {false, true}) Places(354, loses_files).live();
+  Places(3908).live();
 }
 
 TEST(Places, AChoiceOutlastsAllItsCheckpoints) {
