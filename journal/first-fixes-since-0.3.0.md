@@ -15,7 +15,7 @@ Leases, slow links, the spread of shards, declared files, the watch and the choi
 2. A rank counts as watched until bad news comes. [One cure](bugs/exec-behind-a-cut-is-never-stopped.md) should close the three overlaps that are left.
 3. [A job that has shrunk](bugs/shrunk-job-loses-its-checkpoint-with-a-rack.md) orders its ring by the new indices.
 4. [What counts as done](bugs/what-counts-as-done.md), [other shapes](bugs/other-shapes-and-machines.md), [the languages](bugs/inversions-fortran-and-examples.md) and the upgrades have had no attempt.
-5. For speed: a restart [copies a declared file](bugs/declared-files-at-their-edges.md), a watched write takes 3.4 µs for 1.0, a step of `shots.steps` [6 µs for 0.5](bugs/loops-and-sums-of-shots.md), and [former inputs](former-inputs.md) grow with the square of the shots.
+5. For speed: a restart [copies a declared file](side-files.md), a watched write takes 3.4 µs for 1.0, a step of `shots.steps` [6 µs for 0.5](bugs/loops-and-sums-of-shots.md), and [former inputs](former-inputs.md) grow with the square of the shots.
 
 The random tests ran fewer seeds than we had planned: 3,000 programs with declared files, 1,500 each with whole and other undeclared files, and 500 histories. Most new tests of files ran one to six times, and not twenty.
 Devito's tests were not run on this code, and three older scripts that change an undeclared file in place now end with 65, and have not been ported.
