@@ -27,7 +27,7 @@ The evidence is bytes that arrive slowly, which neither a cut nor a dead path gi
 | Any peer of a process that has two such links | A flag in every frame. It is also sent at once to every peer, since some have got nothing through. |
 
 That holds for 0.8 s and two round trips, or while the peer's frames have the flag. Meanwhile a path may stall for 4 s, bulk keeps to one path, and probes are 0.3 s apart and never queue behind each other.
-A relay is called only if the peer's machine is silent for a second and a round trip, or if the detector proves that large packets are cut. A long fragment that passes within 40 ms overrules all such evidence for 0.5 s.
+A relay is called only if the peer's machine [confirms nothing](bugs/one-way-cut-of-a-full-link-evicts-a-healthy-rank.md) for a second and a round trip, or if the detector proves that large packets are cut. A long fragment that passes within 40 ms overrules all such evidence for 0.5 s.
 
 With or without evidence, a path that has been replaced in vain is replaced again only after 0.4, 0.8 and then 1.6 s.
 

@@ -38,7 +38,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
-- [A one-way cut of a full link evicts a healthy rank, though a relay would help](one-way-cut-of-a-full-link-evicts-a-healthy-rank.md)
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
 - [A save that 0.1 never finished makes `verify` and `export` fail for good](cut-old-save-fails-verify-and-export-for-good.md)
 - [A drain of the relay succeeds, and the job then ends with its checkpoint](draining-the-relay-ends-the-job.md)
@@ -150,6 +149,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Totals, static children and Fortran's pipes were wrong](totals-and-static-children.md)
 - [Declared files were not those of a calm run](declared-files-were-not-a-calm-runs.md)
 - [Puts over a slow, full or damaging link never ended](puts-over-a-slow-link.md)
+- [A one-way cut of a full link evicted a healthy rank, though a relay would have helped](one-way-cut-of-a-full-link-evicts-a-healthy-rank.md)
 - [A rank that was short of memory corrupted its heap, or aborted](full-memory-on-a-path.md)
 - [A wait saw another thread's plain store only after a second](plain-store-is-seen-late.md)
 - [A drain succeeded though nothing had been handed over](drains-that-only-seemed-done.md)

@@ -1,14 +1,25 @@
-# A one-way cut of a full link evicts a healthy rank, though a relay would help
+# A one-way cut of a full link evicted a healthy rank, though a relay would have helped
 
-**Open, and new since 0.3.0.** A model found it, testing 670f650a. No fix has been tried.
+**Found by** a model that tested [the change for slow links](../slow-links.md), at 670f650a. That change caused it, and no release has it.
 
-**How it shows.** Hosts 1 and 2 put 600 KB at a time to host 0, whose inward link has 10 Mbit/s and a queue of 100 ms. Then every packet from host 1 to host 0 is dropped. It also shows if only TCP is dropped, or the transfers are gets.
+**How it showed.** Hosts 1 and 2 put 600 KB at a time to host 0, whose inward link has 10 Mbit/s and a queue of 100 ms. Then every packet from host 1 to host 0 is dropped. It also showed if only TCP was dropped, or the transfers were gets.
 After 2.55 to 2.7 s: "heartbeats pass but data does not between rank 1 on host 1 and rank 0 on host 0, so rank 1 is evicted".
 
-**How often.** 7 of 8 runs on 670f650a, and 0 of 8 on 37323776 at the same time on the same cores. With no cut, 0 of 4. The shorter script that is kept here showed it in 4 of 4 after b9cfb9b0, and in 0 of 3 on 37323776.
+**Cause.** Under congestion a relay was called only once the peer's machine had been silent for a second. But the other direction worked, so rank 0's probes and TCP's retransmissions kept breaking the silence.
+The failure detector knows that a cut may be one-way, and did not wait. Three more rules took any packet from the peer as proof that the direct route works: those that cancel calls, close a relay, and set congestion aside during a detour.
 
-**Likely cause, from reading.** Rank 0 stays crowded, or says so in frames that still reach rank 1, so `is_congested` holds at the cut sender, and `service` wants no relay.
-The only way left is `is_unanswered_behind_a_queue`, which needs `host_last_heard` to be over a second old. But the other direction works, and rank 0's probes and TCP retransmissions keep renewing it.
-The detector does not wait, since it discounts the peer's packets. `leave_relays` and `note_detour` make the same assumption: that any packet heard directly means that the direct route works.
+**Fix.** All four now ask when the peer's kernel last confirmed a new packet of ours on a direct path, or such a path last opened. Either takes both directions.
+The source is TCP's count of delivered packets. It includes selective acknowledgements, so it also moves on a full link while a lost packet holds up the count of acknowledged bytes.
 
-**Test.** [`one-way-cut-of-a-full-link-evicts-a-healthy-rank`](../../tests/open/limits/one-way-cut-of-a-full-link-evicts-a-healthy-rank.py), which is expected to fail.
+| Runs in which a rank was evicted | 37323776 | Before | Now |
+|---|--:|--:|--:|
+| The case above | 0 of 8 | 7 of 8 | 0 of 8 |
+| Eight ranks all put to each other, behind queues of 300 ms, and host 0's packets to host 1 are dropped | 0 of 3 | 2 of 3 | 0 of 4 |
+| Ranks get from rank 0, the links become free, and large packets are cut both ways | 0 of 2 | 1 of 3 | 0 of 3 |
+
+The last row is too few runs to show a cure. A one-way cut of only the large packets [can still cost a rank](no-relay-behind-a-full-link.md), since small ones are confirmed.
+
+**Tests.** `faults.one_way_cut_of_a_slow_link`, and [the finder's script](../../tests/open/limits/one-way-cut-of-a-full-link-evicts-a-healthy-rank.py).
+
+**Cost.** One more system call for each direct path of an active connection, every 100 ms. In the case above, a round of 1 s takes up to 1.9 s once.
+The collapse has not come back: the gather of 64 MiB still takes 6 s and 66 MiB, and the 16 puts 14 s and 17 MB.

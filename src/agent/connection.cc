@@ -144,6 +144,7 @@ void Connection::close_paths() {
 void Connection::review_paths(Time now) {
   combiner_.release_memory();
   paths_.follow_delivery(link_, stuck_since(), now);
+  paths_.follow_answers(link_, now);
   note_detour(now);
   end_needless_calls(now);
   paths_.close_superseded(link_, now);
@@ -197,13 +198,6 @@ void Connection::follow_relays(Time now) {
     if (link_.paths().is_relayed(path)) relay_busy_at_ = std::max(relay_busy_at_, paths_.bulk_delivered_at(path));
 }
 
-// When the peer's kernel last sent anything on a direct path.
-Time Connection::last_heard_directly(Time now) const {
-  Time latest{};
-  for (const PathId path : direct_paths()) latest = std::max(latest, now - paths_.host_silence(path));
-  return latest;
-}
-
 // On a full link two probes may have to be sent, and wait in its queue, before one is answered.
 Duration Connection::silence_of_a_cut_on_a_full_link() const {
   return thresholds::kRelayAfterSilence + 2 * kProbeGapUnderCongestion + link_.congestion().round_trip();
@@ -213,7 +207,7 @@ void Connection::note_detour(Time now) {
   const bool has_relay = direct_paths() != paths_.open();
   if (has_relay && now < cut_until_) cut_until_ = now + thresholds::kCutMemory;
   link_.congestion().set_detour(now < cut_until_ ||
-                                (has_relay && last_heard_directly(now) < now - silence_of_a_cut_on_a_full_link()));
+                                (has_relay && paths_.answered_directly_at() < now - silence_of_a_cut_on_a_full_link()));
 }
 
 void Connection::share_large_packets(LargePackets& of_host) {
@@ -233,7 +227,7 @@ void Connection::on_large_packets_cut(Time now) {
 void Connection::end_needless_calls(Time now) {
   if (connecting_ + relay_connecting_ == 0 || !link_.congestion().is_slow(now) || !is_congested(now)) return;
   if (static_cast<size_t>(direct_paths().count()) < wanted_paths_ ||
-      host_last_heard(now) < now - thresholds::kReviewPeriod)
+      paths_.answered_directly_at() < now - thresholds::kReviewPeriod)
     return;
   shared_.owner.cancel_connects(*this);
   connecting_ = relay_connecting_ = 0;
@@ -244,7 +238,7 @@ void Connection::end_needless_calls(Time now) {
 void Connection::leave_relays(Time now) {
   const Time lately = now - thresholds::kReviewPeriod;
   if (direct_paths() == paths_.open() || damage_.is_recent(now)) return;
-  bool works = is_congested(now) && last_heard_directly(now) > relay_opened_at_;
+  bool works = is_congested(now) && paths_.answered_directly_at() > relay_opened_at_;
   if (now >= relay_opened_at_ + thresholds::kPathIdleTimeout && stuck_since() >= lately)
     for (const PathId path : direct_paths())
       works |= !link_.paths().is_suspect(path) && paths_.last_used(path) >= lately;
@@ -253,11 +247,12 @@ void Connection::leave_relays(Time now) {
 }
 
 // The link asks for a new path after some round trips, which behind a full queue leaves a relay no time before the
-// verdict. A queue alone seldom keeps every packet of the peer's machine away for this long.
+// verdict. A queue alone seldom keeps every packet from the peer's machine for this long.
 bool Connection::is_unanswered_behind_a_queue(Time now) const {
   const Time lately = now - (is_congested(now) ? silence_of_a_cut_on_a_full_link() : thresholds::kRelayAfterSilence);
   return stuck_since() < lately && !throttled_ && relay_connect_at_ == kNever && direct_paths() == paths_.open() &&
-         (timing_out() || has_waited_for_ack(thresholds::kRelayAfterSilence, now)) && host_last_heard(now) < lately;
+         (timing_out() || has_waited_for_ack(thresholds::kRelayAfterSilence, now)) &&
+         paths_.answered_directly_at() < lately;
 }
 
 PathMask Connection::direct_paths() const {
@@ -298,7 +293,9 @@ Time Connection::due() const {
 
 Time Connection::host_last_heard(Time now) const {
   const bool all_were_direct = direct_paths() == paths_.open() && relay_opened_at_ < stuck_since();
-  return std::max(all_were_direct ? last_heard() : Time(), last_heard_directly(now));
+  Time latest = all_were_direct ? last_heard() : Time();
+  for (const PathId path : direct_paths()) latest = std::max(latest, now - paths_.host_silence(path));
+  return latest;
 }
 
 bool Connection::timing_out() const {

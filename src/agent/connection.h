@@ -141,7 +141,6 @@ class Connection final : private Poller::Handler, private Target {
   bool lacks_path() const;
   bool new_paths_are_in_vain(Time now) const;
   void note_progress(Time now);
-  Time last_heard_directly(Time now) const;
   Duration silence_of_a_cut_on_a_full_link() const;
   void note_detour(Time now);
   void end_needless_calls(Time now);

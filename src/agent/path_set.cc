@@ -26,6 +26,9 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   path_shared_.counters.paths_opened.add();
   last_heard_ = now;
   link.on_path_up(id, order, reliable);
+  if (link.paths().is_relayed(id)) return;
+  (*slot)->packets_confirmed = (*slot)->path.delivery().packets_confirmed;
+  answered_directly_at_ = now;
 }
 
 void PathSet::close(PathId path, Link& link) {
@@ -186,6 +189,15 @@ void PathSet::follow_delivery(Link& link, Time stuck_since, Time now) {
     if (is_behind) link.congestion().on_slow_path(delivery.round_trip, now);
   }
   if (in_flight) bulk_awaited_since_ = delivered ? now : std::min(awaited_since, now);
+}
+
+void PathSet::follow_answers(const Link& link, Time now) {
+  for (const PathId path : open_) {
+    if (link.paths().is_relayed(path)) continue;
+    Slot& slot = *slots_[path];
+    const uint32_t confirmed = slot.path.delivery().packets_confirmed;
+    if (std::exchange(slot.packets_confirmed, confirmed) != confirmed) answered_directly_at_ = now;
+  }
 }
 
 Time PathSet::last_carried(PathId path, const Link& link) const {

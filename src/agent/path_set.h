@@ -59,6 +59,10 @@ class PathSet final : public Transport {
   // review, while a fragment has been overdue since `stuck_since`, this looks at what TCP has delivered.
   // It tells the link of a direct path that is carrying a frame slowly, either way.
   void follow_delivery(Link& link, Time stuck_since, Time now);
+  // At each review, this looks whether the peer's kernel has confirmed anything new on a direct path.
+  void follow_answers(const Link& link, Time now);
+  // When it last had, or such a path opened. Other packets from the peer do not show that this end's get through.
+  Time answered_directly_at() const { return answered_directly_at_; }
   // When TCP last delivered a part of an overdue fragment on a direct path.
   Time delivered_directly_at() const { return delivered_directly_at_; }
   // When a direct path last brought a part of a frame that is coming slowly.
@@ -112,6 +116,7 @@ class PathSet final : public Transport {
     uint64_t bytes_acked = 0;
     uint64_t bytes_written = 0;
     Time delivered_at{};
+    uint32_t packets_confirmed = 0;  // see `follow_answers`
     // Read since the last review, if no read has ended between two frames since before that.
     std::optional<size_t> read_within_frames;
   };
@@ -136,6 +141,7 @@ class PathSet final : public Transport {
   Time patient_until_{};
   Time bulk_awaited_since_ = kNever;
   Time delivered_directly_at_ = kLongAgo;
+  Time answered_directly_at_{};
   Time received_slowly_at_{};
   Time broke_at_ = kLongAgo;  // when a path last closed with a fragment on it, or was passed over
   std::array<std::optional<Slot>, kMaxPaths> slots_;

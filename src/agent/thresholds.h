@@ -143,7 +143,7 @@ constexpr size_t kMaxConnecting = 4;
 // A peer that has needed a new path for this long is called through a relay, and then through the next as often. Two
 // direct calls have gone unanswered by then.
 constexpr Duration kRelayAfter = 2 * kReconnectAfterNoAnswer;
-// So is one whose machine has sent nothing for this long while TCP waits for it, however long the round trip is.
+// So is one whose machine has confirmed nothing for this long while TCP waits for it, however long the round trip is.
 constexpr Duration kRelayAfterSilence = 2 * kRelayAfter;
 // A proven cut of large packets is believed for this long after its relay has closed, in which the next is called.
 constexpr Duration kCutMemory = 3s;

@@ -221,7 +221,8 @@ Path::Delivery Path::delivery() const {
           .bytes_in_flight = sent - std::min<uint64_t>(sent, info.tcpi_bytes_acked),
           .bytes_unsent = info.tcpi_notsent_bytes + (pending_.size() - sent_),
           .awaits_reader = info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss,
-          .round_trip = info.tcpi_rtt * 1us};
+          .round_trip = info.tcpi_rtt * 1us,
+          .packets_confirmed = info.tcpi_delivered};
 }
 
 PathStats Path::stats() const {

@@ -96,6 +96,7 @@ class Path {
     uint64_t bytes_unsent = 0;
     bool awaits_reader = false;  // the peer's window is closed
     Duration round_trip{};
+    uint32_t packets_confirmed = 0;  // also out of order
   };
   Delivery delivery() const;
   bool overflowing() const;

@@ -124,3 +124,20 @@ def cut_of_a_slow_link(setting, cut: str = "all", mbit: int = 10, queue_ms: int 
         seconds = time.monotonic() - began
     expect(seconds <= 3, f"the answer took {seconds:.2f} s")
     return {"seconds": round(seconds, 2)}
+
+
+@scenario()
+def one_way_cut_of_a_slow_link(setting, ranks: int = 3, size: int = 600_000, rounds: int = 4, queue_ms: int = 100, after: int = 1_500_000) -> dict:
+    """Gathers fill host 0's link. Once it has carried `after` bytes, host 1's packets to host 0 are dropped, though not those back.
+
+    Host 2 must relay, and nobody fail.
+    """
+    network = Network(3)
+    with start_bulk(setting, network, ranks, "gather", size, rounds) as job:
+        network[0].throttle("10mbit", burst="16000", latency=f"{queue_ms}ms")
+        (job.folder / "go").touch()
+        until(lambda: network[0].queue_statistics()["bytes"] > after, "the link to have been full")
+        network.drop(network.between([network[1]], [network[0]]))
+        seconds = finish_bulk(job, 120)
+        job.await_exit(120)
+    return {"seconds": round(seconds, 2)}
