@@ -7,6 +7,7 @@
 #include "bytes_calls.h"
 #include "errors.h"
 #include "kept.h"
+#include "notes.h"
 
 // As contiguous_bytes, where a compiler's own descriptors are the standard's, as flang's are.
 static size_t standard_contiguous_bytes(const void* descriptor) {
@@ -36,8 +37,7 @@ static int add(halyard_checkpoint checkpoint, const char* name, const CFI_cdesc_
     return refuse(BAD_ARRAY, "'%s' is not contiguous; add the whole array to the checkpoint", name);
   if (!followed) {
     status = halyard_checkpoint_add(checkpoint, name, array.base, array.bytes);
-    if (!status && array.bytes > 0) keep_array(checkpoint, 0, array.base);
-    return status;
+    return status ? status : keep_array(checkpoint, 0, array.base, array.bytes == 0);
   }
   if (data->rank == 0 || *followed != array.base)
     return refuse(BAD_ARRAY, "'%s' cannot be followed; give a pointer to an array, or an allocatable array", name);
@@ -69,9 +69,25 @@ void halyard_fortran_checkpoint_add_bytes(const halyard_checkpoint* checkpoint, 
   halyard_fortran_report(status, stat);
 }
 
+int halyard_fortran_checkpoint_add_grid(halyard_checkpoint checkpoint, halyard_grid grid) {
+  const int status = halyard_checkpoint_add_grid(checkpoint, grid);
+  return status ? status : keep_arrays_of(grid, checkpoint);
+}
+
 int halyard_fortran_checkpoint_destroy(halyard_checkpoint checkpoint) {
+  drop_notes(checkpoint);
   forget_arrays(checkpoint);
   return halyard_checkpoint_destroy(checkpoint);
+}
+
+// Only a loop's first call touches the arrays, and a program may free them after its last step. A checkpoint has notes
+// once its loop has begun.
+int halyard_fortran_checkpoint_loop(halyard_checkpoint checkpoint, int* status, uint64_t* step) {
+  const int refusal = notes_of(checkpoint) ? HALYARD_OK : require_kept_arrays(checkpoint, NULL, 0);
+  if (refusal) return *status = refusal, false;
+  const int goes_on = halyard_checkpoint_loop(checkpoint, (halyard_status*)status, step);
+  if (goes_on) resize_notes(checkpoint, 0);
+  return goes_on;
 }
 
 int halyard_fortran_checkpoint_step(halyard_checkpoint checkpoint, uint64_t step) {

@@ -203,10 +203,9 @@ static int add_field(halyard_grid grid, const CFI_cdesc_t* array, const Gfortran
   if (!status) status = read_origin(lower_bounds, &block, notes->dimensions, &field);
   if (!status) status = halyard_grid_add_field(grid, &field, NULL);
   if (status) return status;
-  keep_binding(grid, notes->fields, array->base_addr);
   notes->shapes[notes->fields++] = shape;
   if (number) *number = notes->fields;
-  return HALYARD_OK;
+  return keep_binding(grid, notes->fields - 1, array->base_addr);
 }
 
 // `call` is halyard_grid_bind or halyard_grid_add_level.
@@ -224,8 +223,9 @@ static int give_array(halyard_status (*call)(halyard_grid, int, void*, size_t), 
   if (memcmp(&shape, &notes->shapes[field - 1], sizeof shape) != 0)
     return refuse(BAD_ARRAY, "a field can only be bound to an array with the type, shape and strides of its first");
   status = call(grid, field - 1, array->base_addr, 0);
-  if (!status) (call == halyard_grid_bind ? keep_binding : keep_array)(grid, field - 1, array->base_addr);
-  return status;
+  if (status) return status;
+  return call == halyard_grid_bind ? keep_binding(grid, field - 1, array->base_addr)
+                                   : keep_array(grid, field - 1, array->base_addr, false);
 }
 
 void halyard_fortran_grid_add_field(const halyard_grid* grid, const CFI_cdesc_t* array, const GfortranDescriptor* own,
@@ -283,6 +283,21 @@ void halyard_fortran_grid_scatter(const halyard_grid* grid, int field, const CFI
 
 void halyard_fortran_grid_gather(const halyard_grid* grid, int field, const CFI_cdesc_t* whole, int root, int* stat) {
   halyard_fortran_report(move_whole(*grid, field > 0 ? field - 1 : -1, whole, root, true), stat);
+}
+
+static int move_file(halyard_status (*call)(halyard_grid, int, const char*), halyard_grid grid, int field,
+                     const char* path) {
+  const int status = require_kept_arrays(grid, &field, 1);
+  const int moved = call(grid, status ? -1 : field, path);  // which the library refuses too, and so breaks the group
+  return status ? status : moved;
+}
+
+int halyard_fortran_grid_read_npy(halyard_grid grid, int field, const char* path) {
+  return move_file(halyard_grid_read_npy, grid, field, path);
+}
+
+int halyard_fortran_grid_write_npy(halyard_grid grid, int field, const char* path) {
+  return move_file(halyard_grid_write_npy, grid, field, path);
 }
 
 // Gives the fields as C counts them. The caller frees `indices`, which is not NULL even if the list is empty.

@@ -35,7 +35,7 @@ module halyard_checkpoints_c
       type(c_ptr), value :: checkpoint
     end function
 
-    integer(c_int) function c_checkpoint_add_grid(checkpoint, grid) bind(c, name='halyard_checkpoint_add_grid')
+    integer(c_int) function c_checkpoint_add_grid(checkpoint, grid) bind(c, name='halyard_fortran_checkpoint_add_grid')
       import
       type(c_ptr), value :: checkpoint, grid
     end function
@@ -87,7 +87,7 @@ module halyard_checkpoints_c
       type(c_ptr), value :: checkpoint
     end function
 
-    integer(c_int) function c_checkpoint_loop(checkpoint, status, step) bind(c, name='halyard_checkpoint_loop')
+    integer(c_int) function c_checkpoint_loop(checkpoint, status, step) bind(c, name='halyard_fortran_checkpoint_loop')
       import
       type(c_ptr), value :: checkpoint
       integer(c_int), intent(inout) :: status

@@ -101,13 +101,13 @@ module halyard_grids_c
       type(*), intent(inout), optional :: whole(..)
       integer(c_int), intent(out), optional :: stat
     end subroutine
-    integer(c_int) function c_grid_read_npy(grid, field, path) bind(c, name='halyard_grid_read_npy')
+    integer(c_int) function c_grid_read_npy(grid, field, path) bind(c, name='halyard_fortran_grid_read_npy')
       import
       type(c_ptr), value :: grid
       integer(c_int), value :: field
       character(kind=c_char), intent(in) :: path(*)
     end function
-    integer(c_int) function c_grid_write_npy(grid, field, path) bind(c, name='halyard_grid_write_npy')
+    integer(c_int) function c_grid_write_npy(grid, field, path) bind(c, name='halyard_fortran_grid_write_npy')
       import
       type(c_ptr), value :: grid
       integer(c_int), value :: field

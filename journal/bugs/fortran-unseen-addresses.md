@@ -37,7 +37,7 @@ These dummies were tried or weighed first:
 **Fix.** The library [leads some imports through itself](../files-that-no-save-sees.md), and for GNU Fortran's code `free` is now among them. A field or a checkpoint whose array has been freed is refused at its next use.
 That takes in an array that was deallocated, and not bound again. Each `free` costs one more call and a look at a table.
 
-**Test.** `fortran.freed`.
+**Test.** `fortran.freed`. [Its gaps](fortran-freed-arrays.md) were closed later.
 
 ## What has no fix
 

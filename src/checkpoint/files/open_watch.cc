@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
@@ -123,10 +124,31 @@ MAPPING_CALL(DEFINE_CALL, mmap64)
 
 constinit std::atomic<FreeWatcher*> free_watcher = nullptr;
 void (*real_free)(void*) = nullptr;
+void* (*real_realloc)(void*, size_t) = nullptr;
+size_t (*size_of_block)(void*) = nullptr;  // unless the allocator has none of its own
+void tell_of_block(void* block) {
+  if (FreeWatcher* const watcher = free_watcher.load(std::memory_order_relaxed); watcher && block)
+    watcher(block, size_of_block ? size_of_block(block) : 1);  // it publishes nothing
+}
 void watched_free(void* block) {
-  if (FreeWatcher* const watcher = free_watcher.load(std::memory_order_relaxed))
-    watcher(block);  // it publishes nothing
+  tell_of_block(block);
   real_free(block);
+}
+void* watched_realloc(void* block, size_t bytes) {
+  tell_of_block(block);
+  return real_realloc(block, bytes);
+}
+
+// dlsym gives the default version of a function, but glibc's check of the heap has only the one that code imports.
+void find_allocator() {
+  void* const free = definition_of("free", reinterpret_cast<void*>(&std::free));
+  void* const size = definition_of("malloc_usable_size", reinterpret_cast<void*>(&malloc_usable_size));
+  real_free = reinterpret_cast<decltype(real_free)>(free);
+  real_realloc =
+      reinterpret_cast<decltype(real_realloc)>(definition_of("realloc", reinterpret_cast<void*>(&std::realloc)));
+  Dl_info of_free{}, of_size{};
+  if (dladdr(free, &of_free) != 0 && dladdr(size, &of_size) != 0 && of_free.dli_fbase == of_size.dli_fbase)
+    size_of_block = reinterpret_cast<decltype(size_of_block)>(size);
 }
 
 // The first that fits an import counts.
@@ -145,6 +167,9 @@ auto diversions() {
     return diversion;
   };
   return std::array{of_fortran("free", watched_free, &real_free),
+                    of_fortran("realloc", watched_realloc, &real_realloc),
+                    of_module_user("free", watched_free, &real_free),
+                    of_module_user("realloc", watched_realloc, &real_realloc),
                     of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
                     of_fortran("_gfortran_st_close", close_watched_unit, &real_close_unit),
                     of_fortran("_gfortran_st_read", read_watched_unit, &real_read_unit),
@@ -199,12 +224,11 @@ int replace_environment(char* const* all) {
 
 }  // namespace
 
-// dlsym gives the default version of a function, but glibc's check of the heap has only the one that code imports.
 void watch_opens() {
   const KeptErrno kept;
   open_log = make_log(bytes_of_log());
   for (const Diversion& each : diversions()) *each.own.real = definition_of(each.name, dlsym(RTLD_DEFAULT, each.name));
-  real_free = reinterpret_cast<void (*)(void*)>(definition_of("free", reinterpret_cast<void*>(&std::free)));
+  find_allocator();
   real_write_for_unit = watched_write;
   dlerror();  // the program must not find ours
   is_watching = true;

@@ -18,8 +18,8 @@ void watch_opens_again();
 // From now on, each library that is loaded has that done before its constructors run.
 void watch_opens_of_later_code();
 
-// It hears of each block that GNU Fortran's code is about to free. It may be null.
-using FreeWatcher = void(void* block);
+// It hears of each block that Fortran code is about to free or reallocate. It may be null.
+using FreeWatcher = void(void* block, size_t bytes);
 void set_free_watcher(FreeWatcher* watcher);
 
 // Any thread may call these. See OpenLog::tick.
