@@ -176,20 +176,25 @@ void require_input(const std::filesystem::path& path, const std::filesystem::pat
          path.c_str(), directory.c_str());
 }
 
-std::optional<std::string> difference(const Inputs& saved, const Inputs& present) {
-  Inputs unpaired = saved;
-  std::vector<std::pair<Input, Input>> pairs;
-  Inputs moved;
+PairedInputs pair_inputs(const Inputs& saved, const Inputs& present) {
+  PairedInputs all{.only_saved = saved};
   for (const Input& input : present) {
-    if (const auto same = std::ranges::find(unpaired, input.path, &Input::path); same == unpaired.end())
-      moved.push_back(input);
+    if (const auto same = std::ranges::find(all.only_saved, input.path, &Input::path); same == all.only_saved.end())
+      all.only_present.push_back(input);
     else
-      pairs.emplace_back(*same, input), unpaired.erase(same);
+      all.pairs.emplace_back(*same, input), all.only_saved.erase(same);
   }
-  if (unpaired.size() > moved.size())
-    return fmt::format("was saved with the input {}, which is not declared now", unpaired.back().path);
-  if (unpaired.size() < moved.size()) return fmt::format("was saved without the input {}", moved.back().path);
-  for (size_t index = 0; index < moved.size(); ++index) pairs.emplace_back(unpaired[index], moved[index]);
+  if (all.only_saved.size() != all.only_present.size()) return all;
+  for (size_t index = 0; index < all.only_saved.size(); ++index)
+    all.pairs.emplace_back(all.only_saved[index], all.only_present[index]);
+  return {.pairs = std::move(all.pairs)};
+}
+
+std::optional<std::string> difference(const Inputs& saved, const Inputs& present) {
+  const auto [pairs, only_saved, only_present] = pair_inputs(saved, present);
+  if (only_saved.size() > only_present.size())
+    return fmt::format("was saved with the input {}, which is not declared now", only_saved.back().path);
+  if (!only_present.empty()) return fmt::format("was saved without the input {}", only_present.back().path);
   for (const auto& [before, after] : pairs)
     if (before.bytes != after.bytes || before.sum.digest != after.sum.digest) return describe_change(before, after);
   return std::nullopt;

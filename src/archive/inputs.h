@@ -32,6 +32,13 @@ struct Input {
 };
 using Inputs = std::vector<Input>;
 
+// Inputs are paired by their paths. If as many are left on each side, those have moved, and are paired in turn.
+struct PairedInputs {
+  std::vector<std::pair<Input, Input>> pairs{};
+  Inputs only_saved{}, only_present{};
+};
+PairedInputs pair_inputs(const Inputs& saved, const Inputs& present);
+
 // The files of an input. Each function throws an Error that names the file.
 class InputListing {
  public:

@@ -27,7 +27,32 @@ bool have_same_contents(const archive::Input& one, const archive::Input& other) 
   return one.bytes == other.bytes && one.sum.digest == other.sum.digest;
 }
 
+// The folders that stand for each other, without the names that both paths end with.
+using Move = std::pair<std::filesystem::path, std::filesystem::path>;
+Move move_between(const std::filesystem::path& from, const std::filesystem::path& to) {
+  Move move(from.parent_path(), to.parent_path());
+  while (move.first.has_filename() && move.first.filename() == move.second.filename())
+    move = {move.first.parent_path(), move.second.parent_path()};
+  return move;
+}
+
 }  // namespace
+
+archive::Inputs moved_with_own_inputs(archive::Inputs former, const archive::Inputs& then, const archive::Inputs& now) {
+  std::set<Move> moves;
+  for (const auto& [before, after] : archive::pair_inputs(then, now).pairs)
+    if (before.path != after.path) moves.insert(move_between(before.path, after.path));
+  for (archive::Input& input : former) {
+    const std::filesystem::path whole = first_folder / input.path;
+    for (const auto& [from, to] : moves) {  // a folder comes after those around it, so the innermost counts
+      const std::filesystem::path within = whole.lexically_relative(from);
+      std::error_code error;
+      if (!within.empty() && *within.begin() != ".." && exists(to / within, error))
+        input.path = portable_path(to / within);
+    }
+  }
+  return former;
+}
 
 // What the job makes itself, as HALYARD_TRUST_INPUTS allows, is a result, and may well be removed or made again.
 void FormerInputs::add_declared(const archive::Inputs& inputs, const Settings& settings) {

@@ -72,10 +72,11 @@ archive::Inputs Resumption::judge_former_inputs(const Storage::Loaded& loaded, c
                                                 const FormerInputs& former, Agreement& agreement) const {
   if (!found.has_former_inputs) return {};
   const OwnWork work(session_);
-  archive::Inputs present =
-      former.present_state_of(loaded.former_inputs, is_of_earlier_run(loaded, found), agreement, session_);
+  const archive::Inputs saved = moved_with_own_inputs(
+      loaded.former_inputs, loaded.layout ? loaded.layout->provenance().inputs : archive::Inputs(), own_.inputs);
+  archive::Inputs present = former.present_state_of(saved, is_of_earlier_run(loaded, found), agreement, session_);
   agreement.attempt([&] {
-    if (const auto words = former.difference(loaded.former_inputs, present)) object_to_input(loaded, found, *words);
+    if (const auto words = former.difference(saved, present)) object_to_input(loaded, found, *words);
   });
   return present;
 }
