@@ -48,7 +48,7 @@ HALYARD_API void halyard_private_remove_flusher(int (*flusher)(const int* descri
 /* See checkpoint/files/unit_flush.h. */
 HALYARD_API void halyard_private_set_unit_flusher(int (*flusher)(int descriptor, bool is_only_thread));
 /* See checkpoint/files/open_watch.h. */
-HALYARD_API void halyard_private_set_free_watcher(void (*watcher)(void* block));
+HALYARD_API void halyard_private_set_free_watcher(void (*watcher)(void* block, size_t bytes));
 /* As halyard_file_open_descriptor, for a runtime that has the `descriptor` already, of an empty file with no name, and
  * keeps its own idea of the offset. The second is as halyard_file_close_descriptor, but leaves the closing to it.
  * `error` is the errno of a write whose bytes the runtime has dropped, or 0. */
@@ -71,6 +71,11 @@ HALYARD_API halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoi
                                                                 halyard_grid grid, int field);
 /* As halyard_checkpoint_step, but a save is due, as for every member it must be. */
 HALYARD_API halyard_status halyard_private_checkpoint_step_and_save(halyard_checkpoint checkpoint, uint64_t step);
+/* Before the first restore: says that the state holds nothing of any grid's blocks. */
+HALYARD_API halyard_status halyard_private_checkpoint_ignore_blocks(halyard_checkpoint checkpoint);
+/* After a restore: a number that tells this job from any other, and whether HALYARD_SAME_WORK vouches for its work. */
+HALYARD_API halyard_status halyard_private_checkpoint_get_job(halyard_checkpoint checkpoint, uint64_t* job,
+                                                              bool* is_same_work);
 /* Times the steps of a loop that has no checkpoint object, from 0, for the tools. -1 ends the loop. */
 HALYARD_API halyard_status halyard_private_time_step(int64_t step);
 /* Says that the loop's body has been left, perhaps by an exception, so that later objects are not inside it. */

@@ -302,6 +302,18 @@ halyard_status halyard_private_checkpoint_step_and_save(halyard_checkpoint check
   return guarded([&] { object(checkpoint).checkpoint.step(step, true); });
 }
 
+halyard_status halyard_private_checkpoint_ignore_blocks(halyard_checkpoint checkpoint) {
+  return guarded([&] { object(checkpoint).checkpoint.ignore_blocks(); });
+}
+
+halyard_status halyard_private_checkpoint_get_job(halyard_checkpoint handle, uint64_t* job, bool* is_same_work) {
+  return guarded([&] {
+    const Checkpoint& checkpoint = object(handle).checkpoint;
+    *job = checkpoint.group().agent().bootstrap().launch().job;
+    *is_same_work = checkpoint.is_same_work();
+  });
+}
+
 halyard_status halyard_checkpoint_restore(halyard_checkpoint checkpoint, uint64_t* step) {
   return guarded([&] {
     Checkpoint& restoring = outside_its_functions(process().object_for<CheckpointObject>(checkpoint)).checkpoint;

@@ -130,7 +130,8 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     }
     // The blocks count as a part of the layout, since memory that is added by its address may be a grid's.
     std::vector<archive::Entry> entries = memory_.entries();
-    for (const std::string& block : describe_blocks_()) entries.push_back({.name = block});
+    if (!ignores_blocks_)
+      for (const std::string& block : describe_blocks_()) entries.push_back({.name = block});
     const archive::Layout layout(std::move(entries), archive::Layout::Order::kAsPacked,
                                  registry_.placement.homes(agent));
     storage = std::make_unique<Storage>(messenger_, options_, layout);

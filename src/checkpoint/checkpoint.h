@@ -41,6 +41,7 @@ class Checkpoint {
   Group& group() const { return session_.group(); }
   const Options& options() const { return options_; }
   uint64_t stored_object() const { return session_.stored().object; }
+  bool is_same_work() const { return session_.stored().is_same_work; }
   bool is_from_format_3() const { return is_from_format_3_; }
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
@@ -48,6 +49,8 @@ class Checkpoint {
   bool is_in_a_function() { return memory_.functions().are_running(); }
   // `check` runs before each snapshot, and throws if the kept memory is not the whole state.
   void add_check(std::function<void(const KeptMemory&)> check) { checks_.push_back(std::move(check)); }
+  // The state holds nothing of any grid's blocks, so a job with other blocks may take it.
+  void ignore_blocks() { ignores_blocks_ = true; }
   // The latest that a restore has given, or that the program has.
   const std::atomic<uint64_t>& present_step() const { return present_step_; }
 
@@ -131,6 +134,7 @@ class Checkpoint {
   // ahead, and does not save early to learn the cost.
   bool may_never_save_ = false;
   bool has_reported_break_ = false;
+  bool ignores_blocks_ = false;
   bool is_from_format_3_ = false;   // by its latest restore
   bool is_error_of_flush_ = false;  // `save_error_`
 

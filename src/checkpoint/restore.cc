@@ -73,7 +73,8 @@ void Checkpoint::Restore::agree_on_origin() {
     uint64_t has_other_homes, has_unmarked_bytes;
     Resumption::Vote saver;
     uint64_t has_left_initial_state = 0;
-  } words{has_other_homes(found, storage_), found.has_unmarked_bytes(), Resumption::Vote::of(loaded_)};
+  } words{has_other_homes(found, storage_), found.has_unmarked_bytes() && !object_.ignores_blocks_,
+          Resumption::Vote::of(loaded_)};
   // A saved initial state may be of an earlier job's input.
   const bool may_renew = start_ == Start::kBeforeARejoin && loaded_.origin == HALYARD_ORIGIN_START;
   if (starts_ || may_renew) agreement_.attempt([&] { memory_.clear_empty_entries(); });

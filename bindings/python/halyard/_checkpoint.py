@@ -276,6 +276,12 @@ class Checkpoint:
         origin = ffi.string(ffi.cast("halyard_origin", info.origin)).removeprefix("HALYARD_ORIGIN_").lower()
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
 
+    def _job_and_consent(self) -> tuple[int, bool]:
+        """A number that tells this job from any other, and whether HALYARD_SAME_WORK is on."""
+        job, is_same_work = ffi.new("uint64_t*"), ffi.new("bool*")
+        check(private.halyard_private_checkpoint_get_job(self._handle, job, is_same_work))
+        return int(job[0]), bool(is_same_work[0])
+
     def _step_and_save(self, step: int) -> None:
         self._state.prepare()
         self._check(private.halyard_private_checkpoint_step_and_save(self._handle, step))

@@ -34,6 +34,9 @@ class Functions:
         self._callbacks += pair
         check(lib.halyard_checkpoint_add_functions(handle, c_string(name), *pair, ffi.NULL))
 
+    def __len__(self) -> int:
+        return len(self._callbacks) // 2
+
     def raise_any(self) -> None:
         """After a call of the library, which has failed if a function has raised."""
         if self._raised:

@@ -30,6 +30,8 @@ ffi.cdef("halyard_status halyard_private_checkpoint_create(halyard_group, void*,
          "halyard_status halyard_private_checkpoint_leave_body(halyard_checkpoint);")
 ffi.cdef("halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint, const char*, halyard_grid, int);")
 ffi.cdef("halyard_status halyard_private_checkpoint_step_and_save(halyard_checkpoint, uint64_t);")
+ffi.cdef("halyard_status halyard_private_checkpoint_get_job(halyard_checkpoint, uint64_t*, bool*);")
+ffi.cdef("halyard_status halyard_private_checkpoint_ignore_blocks(halyard_checkpoint);")
 ffi.cdef("halyard_status halyard_private_time_step(int64_t);")
 ffi.cdef("halyard_status halyard_private_file_release(int, int);")
 ffi.cdef("halyard_status halyard_private_file_adopt(const char*, int, halyard_flush_function, void (*)(void*, uint64_t), void*);")

@@ -19,9 +19,10 @@ from numpy.typing import ArrayLike
 
 from . import _job
 from ._checkpoint import Checkpoint
-from ._errors import Mismatch, NoResources
+from ._errors import Mismatch, NoResources, check
 from ._group import Group, world
 from ._library import private
+from ._marks import Marks
 from ._span import span
 from ._state import Entries, named_arrays
 from ._steps import Steps
@@ -72,12 +73,13 @@ class Shots:
         self.is_replayed = False  #: whether the latest sum came from the record, so that it has been reported before
         self._records: dict[int, bytes] = {}  # of the finished sums that this rank keeps
         self._digests: list[bytes] = []  # of the arguments of each sum that has begun
+        self._marks = Marks(lambda value: _share(pickle.dumps(value), 0))  # of their functions
         self._total: Any = None  # of the rounds so far
         self._sums, self._first_step, self._is_running = 0, 0, False
         self._finished: list[Checkpoint] = []  # of the latest round, and worth keeping until its results are saved
         self._keeps_any = False  # some rank has those
         self._chooses_interval = not options.get("interval_steps") and not os.environ.get("HALYARD_REHEARSAL")
-        self._is_overdue = False  # the latest round alone has outlasted that interval
+        self._is_overdue = False  # the latest round alone has outlasted that interval, or its save has failed
         self._lengths = _Lengths(self._rounds)
         self._left_by: BaseException | None = None  # which a shot has raised
         self._loop_error: Exception | None = None  # which one of `steps` has raised in the shot under way
@@ -86,7 +88,8 @@ class Shots:
         self._begun_turn = -1  # of the latest that the program has entered
         self._loops: list[Checkpoint] | None = None  # that `steps` has made for the shot under way
         options.setdefault("name", "shots")
-        self._identity = repr((options["name"], options.get("description"))).encode()
+        hosts = [_job.host_of(rank) for rank in range(world.size)]  # on others, a shot's loop may have other blocks
+        self._identity = hashlib.sha256(repr((options["name"], options.get("description"), hosts)).encode()).digest()
         self.checkpoint = Checkpoint({}, **options)  #: for :meth:`Checkpoint.add_input` and its ``info``
         self.checkpoint.add_functions("sums", self._save, self._restore)
 
@@ -97,6 +100,7 @@ class Shots:
         """
         def from_the_beginning(first_step: int) -> Result:
             self._first_step, self._is_running, _job.is_between_shots = first_step, True, True
+            self._marks.begin(*self.checkpoint._job_and_consent())
             try:
                 result = work()
                 self._require_whole_sums()
@@ -106,6 +110,8 @@ class Shots:
                 raise Mismatch(f"the work has ended after {self._sums} sums, but the checkpoint is of one that made more; start afresh")
             return result
 
+        if len(self.checkpoint._functions) == 1:  # the sums are whole, but what the program has added may be by block
+            check(private.halyard_private_checkpoint_ignore_blocks(self.checkpoint._handle))
         return self.checkpoint.run(from_the_beginning)
 
     def sum(self, shot: Callable[..., Any], *arguments: ArrayLike) -> Any:
@@ -120,21 +126,24 @@ class Shots:
             raise ValueError("call sum in the work that was given to run, and not inside a shot")
         index, self._sums = self._sums, self._sums + 1
         self._compare(index, _digest_of(arguments))
+        self._marks.add(index, shot)
         keeper, steps = index % world.size, range(index * self._rounds, self._sums * self._rounds)
         self.is_replayed = steps.stop <= self._first_step
         if self.is_replayed:
+            private.halyard_private_time_step(steps.start)  # for the step deadline, a replay is progress
             return _share(self._records.get(index), keeper)
         self._total = _share(pickle.dumps(self._total), keeper) if steps.start < self._first_step else None
         for step in range(max(steps.start, self._first_step), steps.stop):
             try:
                 self._begin_round(step)
-            except NoResources:  # the program may ask for this sum again, which then goes on from this round
-                self._sums, self._first_step = index, step
+            except NoResources:  # the program may ask for this sum again, which then goes on from this round, with a new save
+                self._sums, self._first_step, self._is_overdue = index, step, True
                 raise
             turn = step - steps.start
             began = time.monotonic()
             result = self._do(shot, self.mine[turn], arguments) if turn < len(self.mine) else None
             self._add_round(result, time.monotonic() - began)
+        self._marks.note_scratch(shot)
         if world.member == keeper:
             self._records[index] = pickle.dumps(self._total)
         return self._total
@@ -222,7 +231,7 @@ class Shots:
     def _do(self, shot: Callable[..., Any], number: int, arguments: tuple[ArrayLike, ...]) -> Any:
         earlier, _job.is_between_shots, self._loops = set(_job.open_checkpoints), False, []
         self._number, self._turn, self._begun_turn, self._loop_error = number, -1, -1, None
-        _job.sum_of_shot = hashlib.sha256(self._identity + self._digests[-1]).hexdigest()[:16]
+        _job.sum_of_shot = hashlib.sha256(self._identity + self._digests[-1] + self._marks.identity()).hexdigest()[:16]
         try:
             with span(f"shot {number}"):
                 result = shot(number, *arguments)
@@ -256,10 +265,13 @@ class Shots:
 
     def _save(self) -> bytes:
         keeps_total = (len(self._digests) - 1) % world.size == world.member  # a restore may save before any sum
-        return pickle.dumps((self._count, self._width, self._records, self._digests, self._total if keeps_total else None))
+        total = self._total if keeps_total else None
+        return pickle.dumps((self._count, self._width, self._records, self._digests, total, self._marks.saved()))
 
     def _restore(self, data: bytes) -> None:
-        count, width, self._records, self._digests, self._total = pickle.loads(data)
+        count, width, self._records, self._digests, self._total, *marks = pickle.loads(data)
+        if marks:  # 0.3.0 saved none
+            self._marks.restore(marks[0])
         if (count, width) != (self._count, self._width):
             raise Mismatch(f"the checkpoint is of {count} shots with {width} ranks each; give those, or start afresh")
 

@@ -1,0 +1,177 @@
+"""Digests of what a function can read: its code, and the variables and attributes that it and its callees name."""
+from __future__ import annotations
+
+import collections
+import contextlib
+import enum
+import functools
+import inspect
+import marshal
+import os
+import pathlib
+import sys
+import sysconfig
+import weakref
+import zlib
+from types import CodeType, FunctionType, MethodType, ModuleType
+from typing import Any, Callable, Collection, Iterable, Mapping, NamedTuple
+
+import numpy as np
+
+_PLAIN = (type(None), bool, int, float, complex, str, bytes, range, slice, enum.Enum, pathlib.PurePath)
+_NUMBERS = {bool, int, float}
+_MOST_NAMED_ITEMS = 16  # the items of a longer container share its name
+_MOST_DEPTH = 50
+_PIECE_ITEMS = 1 << 16
+_SAMPLES_OF_A_FILE = 1024
+_LIBRARIES = (os.path.dirname(__file__) + os.sep, sysconfig.get_path("stdlib") + os.sep)
+
+
+class Value(NamedTuple):
+    digest: int
+    is_given: bool  # it is code, or an argument that is bound to the function, and no variable that the set-up has made
+
+
+class Reach:
+    """It runs none of the program's code, and does not look into the code of libraries."""
+
+    def __init__(self) -> None:
+        self._mentioned = {"__call__", "__wrapped__"}  # an attribute counts only if some code has its name
+        self._values: dict[str, Value] = {}
+        self._first_names: dict[int, tuple[str, Any]] = {}  # by identity; holding the object keeps that its own
+        self._skipped: Collection[str] = ()
+        self._package = ""
+        self._opaque: dict[str, list[weakref.ref[Any]]] = {}  # libraries' objects, of which only a replacement shows
+        self._replacements: collections.Counter[str] = collections.Counter()
+
+    def of(self, function: Callable[..., Any], skipped: Collection[str]) -> dict[str, Value]:
+        """By each value's name, which is as a message would give it."""
+        self._skipped = skipped
+        self._package = str(getattr(getattr(function, "func", function), "__module__", "")).partition(".")[0]
+        known, earlier = 0, self._opaque
+        while known < len(self._mentioned):
+            known, self._values, self._first_names, self._opaque = len(self._mentioned), {}, {}, {}
+            self._visit("the function", function, True, 0)
+        for name, objects in self._opaque.items():
+            self._replacements[name] += [id(each()) for each in objects] != [id(each()) for each in earlier.get(name, objects)]
+            self._note(name, str(self._replacements[name]), False)
+        self._first_names = {}
+        return {name: value for name, value in self._values.items() if name not in skipped}
+
+    def _note(self, name: str, data: Any, is_given: bool) -> None:
+        earlier = self._values.get(name, Value(0, is_given))
+        self._values[name] = Value(zlib.crc32(data.encode() if isinstance(data, str) else data, earlier.digest), earlier.is_given)
+
+    def _visit(self, name: str, value: Any, is_given: bool, depth: int) -> None:
+        if depth > _MOST_DEPTH:
+            return
+        if isinstance(value, (np.ndarray, np.generic)):
+            return None if name in self._skipped else self._visit_array(name, value, is_given)
+        if isinstance(value, _PLAIN):
+            return self._note(name, hex(value) if type(value) is int else ascii(value), is_given)
+        if isinstance(value, (FunctionType, type, ModuleType)):
+            self._note(name, ascii(getattr(value, "__qualname__", value.__name__)), is_given)
+        if id(value) in self._first_names and not isinstance(value, tuple):  # equal tuples are one object, or several, by chance
+            return self._note(name, ascii(self._first_names[id(value)][0]), is_given)
+        self._first_names[id(value)] = name, value
+        for inner_name, inner, is_inner_given in self._parts_of(name, value, is_given):
+            self._visit(inner_name, inner, is_inner_given, depth + 1)
+
+    def _visit_array(self, name: str, value: Any, is_given: bool) -> None:
+        array = np.asarray(value)
+        self._note(name, f"{array.dtype.str}{array.shape}", is_given)
+        if isinstance(value, np.memmap) and value.filename:  # it may be far larger than the memory
+            array = array.flat[::array.size // _SAMPLES_OF_A_FILE + 1]
+        if array.dtype.hasobject or array.nbytes == 0:
+            return
+        pieces = [array] if array.flags.c_contiguous else np.nditer(array, ["external_loop", "buffered"], order="C", buffersize=_PIECE_ITEMS)
+        for piece in pieces:
+            self._note(name, np.ascontiguousarray(piece).reshape(-1).view(np.uint8).data, is_given)
+
+    def _parts_of(self, name: str, value: Any, is_given: bool) -> Iterable[tuple[str, Any, bool]]:
+        if isinstance(value, functools.partial):
+            bound = [*enumerate(value.args, 1), *sorted(value.keywords.items())]
+            return [(name, value.func, is_given), *((f"argument {key} of {name}", each, is_given) for key, each in bound)]
+        if isinstance(value, MethodType):
+            return [(name, value.__func__, is_given), (f"the object of {name}", value.__self__, False)]
+        if isinstance(value, FunctionType):
+            return self._parts_of_function(name, value, is_given)
+        if isinstance(value, (set, frozenset)):
+            return [(name, ascii(sorted(ascii(each) for each in value if isinstance(each, _PLAIN))), is_given)]
+        if isinstance(value, (list, tuple)) and _NUMBERS.issuperset(map(type, value)):
+            return [(name, marshal.dumps(list(value), 2), is_given)]
+        if isinstance(value, (list, tuple, dict)):
+            items = list(value.items() if isinstance(value, dict) else enumerate(value))
+            if len(items) > _MOST_NAMED_ITEMS or not all(isinstance(key, (str, int)) for key, _ in items):
+                return [(name, part, is_given) for item in items for part in item]
+            return [(name, len(items), is_given), *((f"{name}[{key!r}]", each, is_given) for key, each in items)]
+        kind = type(value)
+        if kind.__weakrefoffset__ and not isinstance(value, (type, ModuleType)) and not self._is_own(kind.__module__):
+            self._opaque.setdefault(name, []).append(weakref.ref(value))
+        return [(name, kind.__qualname__, is_given), *((f"{name}.{key}", each, False) for key, each in self._attributes_of(value))]
+
+    def _parts_of_function(self, name: str, function: FunctionType, is_given: bool) -> Iterable[tuple[str, Any, bool]]:
+        if "__wrapped__" in vars(function):
+            yield f"what {name} wraps", vars(function)["__wrapped__"], is_given
+        if not self._is_own(function.__module__):
+            return
+        text, names = _describe(function.__code__)
+        self._mentioned |= names
+        yield f"the code of {name}", text, True
+        yield f"the defaults of {name}", (function.__defaults__, function.__kwdefaults__), is_given
+        for variable, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
+            try:
+                yield variable, cell.cell_contents, False
+            except ValueError:  # it has not been assigned yet
+                continue
+        for variable in sorted(names & function.__globals__.keys()):
+            yield variable, function.__globals__[variable], False
+
+    def _attributes_of(self, value: Any) -> Iterable[tuple[str, Any]]:
+        kind = value if isinstance(value, type) else type(value)
+        if str(kind.__module__).partition(".")[0] == __package__ or isinstance(value, ModuleType) and not self._is_own(value.__name__):
+            return []
+        found: dict[str, Any] = {}
+        for base in reversed(kind.__mro__):
+            found |= self._mentioned_in(vars(base)) if self._is_own(base.__module__) else {}
+        with contextlib.suppress(AttributeError):
+            found |= {} if kind is value else self._mentioned_in(object.__getattribute__(value, "__dict__"))
+        return [(key, _unwrapped(each, value)) for key, each in sorted(found.items())]
+
+    def _mentioned_in(self, attributes: Mapping[str, Any]) -> dict[str, Any]:
+        return {key: attributes[key] for key in attributes.keys() & self._mentioned}
+
+    def _is_own(self, module: str | None) -> bool:
+        """Whether it is the program's, and no library's."""
+        if str(module).partition(".")[0] in (self._package, "__main__"):
+            return True
+        path = getattr(sys.modules.get(str(module)), "__dict__", {}).get("__file__")
+        return bool(path) and not path.startswith(_LIBRARIES) and "-packages/" not in path
+
+
+def _unwrapped(attribute: Any, owner: Any) -> Any:
+    if isinstance(attribute, property):
+        return attribute.fget
+    if isinstance(attribute, (staticmethod, classmethod)):
+        return attribute.__func__
+    if inspect.ismemberdescriptor(attribute) and not isinstance(owner, type):  # one of __slots__
+        try:
+            return attribute.__get__(owner)
+        except AttributeError:
+            return None
+    return attribute
+
+
+@functools.lru_cache(maxsize=1024)
+def _describe(code: CodeType) -> tuple[str, frozenset[str]]:
+    """What it does, whichever lines it stands on, and all the names that it may look up."""
+    words, names = [code.co_code.hex(), *code.co_names], set(code.co_names)
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            text, inner_names = _describe(constant)
+            words.append(text)
+            names |= inner_names
+        else:
+            words.append(ascii(sorted(map(ascii, constant)) if isinstance(constant, frozenset) else constant))
+            names |= {constant} if isinstance(constant, str) else set()
+    return f"{zlib.crc32(ascii(words).encode()):x}", frozenset(names)

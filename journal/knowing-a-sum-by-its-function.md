@@ -1,0 +1,30 @@
+# How is a saved sum known to be of the same function?
+
+**The problem.** `Shots` knew a sum by its array arguments. But a replayed sum leads to the very model that the first job had next, so those always match. A job with more iterations in each frequency band took the next band's sums, and ended with 0.
+The band can reach a shot through `partial`, a default, a closure, a global, an attribute, or data that is filtered in place. Beside it lie things that differ in every right job: clocks, counters, caches, scratch arrays, and a rank's block on other hosts.
+
+| Option | Outcome |
+|---|---|
+| Digest the function's name and `partial`'s arguments | It misses six of the nine ways in `python.OtherFunctions`, by reading |
+| Digest all that the function can reach | The inversion example's own scratch arrays differ in a replay, so it would be refused |
+| Compute the last saved sum again | Bands of 5 and of 7 iterations agree at sum 9, and differ at 5 and 6 |
+| Compute one round again where a digest differs | One round proves nothing of a batch of other shots. On other hosts its last bits may rightly differ, and shots would run at a step that the checkpoint has passed. |
+| Drop the records from the first difference on, and compute | A declared file would keep the dropped sums' lines, and a wrong doubt would lose a week's work in silence |
+| **Compare what the work changes between sums** | Chosen. Only this one was built. |
+
+**The rule.** A replay repeats the work but not the shots. So the function's reach is digested before and after each sum, by name.
+
+- What a shot has ever changed is scratch, and is left out.
+- What the work changes must change before the same sums in both jobs. That alone tells the bands apart.
+- Its value must be equal too, if all ranks have the same one. A clock or a block differs between ranks, so only its changes count.
+- Code, defaults and bound arguments must be equal in the same way.
+- What only the set-up assigns is not compared. As for any checkpoint, the command, the inputs and the `description` speak for it. Comparing it would refuse a start time, a block's shape, or a count of iterations that a shot prints.
+
+A difference is refused, and the message names the variable. `HALYARD_SAME_WORK` waives the values but not the changes, since it is the usual way to give more iterations on the command line.
+A restart compares nothing, since it runs the same program. So the record has the job's number, which keeps the check alive if a later job is killed in its replay. Records of 0.3.0 have no marks, and are taken as before.
+
+**What it cannot see.** The inside of a library's object, of which only a replacement shows. A file that the work rewrites between sums. An edited constant of the set-up. A mapped file is only sampled.
+A job of one rank cannot tell a clock from a parameter, so it needs `HALYARD_SAME_WORK` if the work sets a clock that a shot reads.
+
+**Cost.** On two ranks an empty sum takes 0.39 to 0.52 ms, from 0.16 to 0.22. Arrays in reach that are not scratch are read twice for each sum, and once in a replay: 77 to 93 ms for 100 MB. Those are three runs of each in turn, on a busy machine.
+Sampling large arrays would bound that, but would accept a changed mute or mask by a guess.
