@@ -1,11 +1,17 @@
-# A Devito operator with a Function on a side strip never resumes, and nothing says so
+# A Devito operator with a Function on a side strip never resumed
 
-**Open.** A model found it, testing 37323776. No fix has been tried.
+**Found by** a model, testing 37323776. With `TimeFunction(grid=left)` and one kill at step 55, the run began at step 0 with no warning, in 4 runs of 4. So did a later job, and a Function whose halo is wider than its block.
 
-**How it shows.** A Function is defined on a `SubDomain` at one side of the grid (`TimeFunction(grid=left)`), as for an absorbing layer or snapshots of a strip. After one kill at step 55, with step 50 saved and waited for, the run begins at step 0 with no warning. A later job with a `directory` does too. So such a job has no checkpoints in effect.
+**Cause.** A run's name is a digest of its inputs, with their outer halos. Devito clears those by `data_with_halo[:] = 0`, which does not reach all of what it calls the outer halo. With `MALLOC_PERTURB_` on four ranks, these rows kept the allocator's bytes:
 
-**How often.** 4 of 4, and 2 of 2 other operators. Right with the Function on the whole grid, or on a `middle` subdomain. A Function whose halo is wider than its block shows it too.
+| Function | Rows with the outer halo | Rows cleared |
+|---|--:|--:|
+| `left` 10, order 2 | 14 | 12 |
+| `right` 10, order 2 | 14 | 12 |
+| `middle` 30 and 5, order 8 | 41 | 35 |
+| The whole grid, order 40, blocks of 32 | 80 | 72 |
 
-**Cause.** The run's name has a digest of the outer halo (bindings/python/halyard/devito.py `_given_cells`, by `_size_outhalo`), but Devito does not clear the halo at the subdomain's inner side. Confirmed with `MALLOC_PERTURB_`: rows 12 and 13 of 14 are uninitialised. The operator never reads them. A restart that finds no checkpoint under its new name is silent, whatever the cause.
+**Fix.** The digest takes the block, and as much of the halo as that assignment reaches, by Devito's own mapping of indices. No public accessor can write the rest. Leaving all halos out was rejected, since a program may set its boundary condition there.
+Other runs keep their names, so their checkpoints still resume.
 
-**Test.** [`devito-function-on-a-subdomain-never-resumes`](../../tests/open/languages/devito-function-on-a-subdomain-never-resumes.py). It needs Devito, so only a run by hand shows it.
+**Test.** [`devito-function-on-a-subdomain-never-resumes`](../../tests/open/languages/devito-function-on-a-subdomain-never-resumes.py), run by hand with Devito 4.8.23. **Cost.** None.

@@ -148,11 +148,21 @@ def _given_cells(function: Any, layout: Any, array: Array) -> Iterator[Array]:
 
     def given(axis: int) -> slice:
         left, right = layout.hsize[2 * axis:2 * axis + 2]
-        outer = function._size_outhalo[axis] if left or right else (0, 0)
+        outer = _cleared_halo(function, axis) if left or right else (0, 0)
         start = layout.hofs[2 * axis]
         return slice(start + max(left - outer[0], 0), start + layout.npsize[axis] - max(right - outer[1], 0))
 
     return map(np.ascontiguousarray, np.atleast_2d(array[tuple(map(given, range(array.ndim)))]))
+
+
+def _cleared_halo(function: Any, axis: int) -> tuple[int, int]:
+    """The widths that ``data_with_halo`` can write. It falls short of the outer halo beside a subdomain or a thin block."""
+    left, right = function._size_outhalo[axis]
+    decomposition = function._decomposition_outhalo[axis]
+    if decomposition is None or decomposition.loc_empty:
+        return left, right
+    written = decomposition.index_glb_to_loc(slice(None, None, 1)).stop
+    return left, min(max(written - left - function._size_domain[axis], 0), right)
 
 
 def _array_of(function: Any, value: Any) -> Array:
