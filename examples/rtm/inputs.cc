@@ -22,20 +22,28 @@ double time_to_listen(const Model& model) {
   return 2.5 * down;
 }
 
-// A task cannot afford to read every shot's samples, so a file of traces is known by its path, size and date.
-uint64_t digest_with_traces(const Survey& survey, const Options& options) {
+uint64_t digest_of_text(const std::string& text) { return XXH3_64bits(text.data(), text.size()); }
+
+std::string describe_without_traces(const Survey& survey, const Options& options) {
   std::string text = fmt::format("{} {} {}", digest_of(survey), survey.shots, options.origin);
   for (const Place place : {Place(0, 0), Place(1, 0), Place(0, 1)}) {
     const Place on_map = survey.model.frame.to_map(place);
     text += fmt::format(" {:.6f} {:.6f}", on_map.real(), on_map.imag());
   }
+  return text;
+}
+
+// A task cannot afford to read every shot's samples, so a file of traces is known by its path, size and date.
+std::vector<std::string> describe_traces(const Options& options) {
+  std::vector<std::string> texts;
   std::set<std::filesystem::path> paths;
   for (const std::string& name : options.traces_files) {
     const std::filesystem::path path = std::filesystem::canonical(name);
     if (!paths.insert(path).second) fail("--traces names {} twice", name);
-    text += fmt::format(" {} {} {}", path.string(), file_size(path), last_write_time(path).time_since_epoch().count());
+    texts.push_back(
+        fmt::format(" {} {} {}", path.string(), file_size(path), last_write_time(path).time_since_epoch().count()));
   }
-  return XXH3_64bits(text.data(), text.size());
+  return texts;
 }
 
 }  // namespace
@@ -64,7 +72,7 @@ void Inputs::read() {
   const double steps = options_.steps > 0 ? options_.steps : std::round(seconds / survey_.time_step) + 1;
   if (steps > kMostSteps) fail("a shot would take {:g} steps; check --dt and --frequency, or give --steps", steps);
   survey_.steps = static_cast<int>(steps);
-  survey_.digest = digest_with_traces(survey_, options_);
+  take_digests();
 
   for (const Crash& crash : options_.crashes)
     if (crash.shot >= survey_.shots || crash.step >= survey_.steps)
@@ -82,6 +90,15 @@ void Inputs::count_shots() {
     fail("--shots is {}, but the traces hold only {}", survey_.shots, files_->shots());
   if (options_.tasks.value_or(survey_.shots) != survey_.shots || options_.task.value_or(0) >= survey_.shots)
     fail("each task does one shot, and there are {0}; give halyard run --tasks {0}, or change --shots", survey_.shots);
+}
+
+void Inputs::take_digests() {
+  const std::string common = describe_without_traces(survey_, options_);
+  const std::vector<std::string> traces = describe_traces(options_);
+  const std::string all_traces = fmt::format("{}", fmt::join(traces, ""));
+  survey_.digest = digest_of_text(common + all_traces);
+  for (int shot = 0; shot < survey_.shots; ++shot)
+    origins_.push_back(digest_of_text(common + (traces.size() > 1 ? traces[shot] : all_traces)));
 }
 
 std::string Inputs::name() const { return fmt::format("survey-{:016x}", survey_.digest); }

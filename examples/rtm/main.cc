@@ -27,7 +27,7 @@ class Migration {
 
   // The last task to write its shot finds that none is missing.
   void do_task(int shot) {
-    at_rank_0([&] { files_.prepare(shot, options_.command); });
+    at_rank_0([&] { files_.prepare(shot, options_, inputs_.origins()); });
     const std::vector<float> image = stack_shots(shot, 1);
     say("writing {}, to be stacked when all {} are there", files_.path(shot).string(), survey_.shots);
     at_rank_0([&] { files_.write(shot, image); });

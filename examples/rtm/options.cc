@@ -21,6 +21,20 @@ std::optional<int> launchers_number(const char* name) {
   return number;
 }
 
+// They are written as "3, 7-9, 12".
+std::optional<std::vector<int>> launchers_ranges(const char* name) {
+  const char* text = std::getenv(name);
+  if (!text) return std::nullopt;
+  std::vector<int> numbers;
+  std::istringstream in(text);
+  for (int first = 0; in >> first; in.ignore()) {
+    int last = first;
+    if (in.peek() == '-') in.ignore() >> last;
+    while (first <= last) numbers.push_back(first++);
+  }
+  return numbers;
+}
+
 Crash read_crash(const std::string& text, int ranks) {
   Crash crash{};
   char at = 0, colon = 0;
@@ -83,6 +97,7 @@ Options read_options(int argc, char** argv, int ranks) {
   try {
     app.parse(argc, argv);
     options.task = launchers_number("HALYARD_TASK");
+    options.done_before = launchers_ranges("HALYARD_DONE_BEFORE");
     options.tasks = launchers_number("HALYARD_TASKS");
     for (const std::string& text : crashes)
       if (const Crash crash = read_crash(text, ranks); crash.shot == options.task.value_or(crash.shot))

@@ -32,7 +32,8 @@ struct Options {
 
   std::optional<int> task;
   std::optional<int> tasks;
-  uint64_t command = 0;  // a digest of the arguments
+  std::optional<std::vector<int>> done_before;  // for a task of --redo: those that will not run again
+  uint64_t command = 0;                         // a digest of the arguments
   std::string shot_directory = "rtm-shots";
   bool stack_only = false;
 

@@ -3,15 +3,18 @@
 #include <fmt/ranges.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <fstream>
+#include <iterator>
 #include <set>
 
 #include "base/new_file.h"
 #include "errors.h"
-#include "options.h"
 
 namespace seismic {
 namespace {
+
+constexpr const char* kOrigins = ".origins";
 
 // A file has the image's floats, and then this.
 std::string seal_of(int shot, const std::vector<float>& image) {
@@ -22,14 +25,46 @@ std::string seal_of(int shot, const std::vector<float>& image) {
 
 std::filesystem::path ShotFiles::path(int shot) const { return directory_ / fmt::format("shot-{}", shot); }
 
-void ShotFiles::prepare(int shot, uint64_t command) const {
+void ShotFiles::prepare(int shot, const Options& options, const std::vector<uint64_t>& origins) const {
   std::error_code error;
   create_directories(directory_, error);
   if (error) fail("cannot make {}: {}; give another --shot-dir", directory_.string(), error.message());
   halyard::sync_name(directory_);
   halyard::sync_name(directory_.parent_path());
   check_output(kMaker, path(shot), true);
-  claim_for(command);
+  if (options.done_before) {
+    take_unchanged_shots(*options.done_before, origins);
+    require_shots(*options.done_before);
+  }
+  claim_for(options.command);
+  if (!exists(directory_ / kOrigins))
+    write_output(kMaker, directory_ / kOrigins, fmt::format("{}\n", fmt::join(origins, "\n")), true, true);
+}
+
+std::vector<uint64_t> ShotFiles::read_origins() const {
+  std::ifstream file(directory_ / kOrigins);
+  return {std::istream_iterator<uint64_t>(file), {}};
+}
+
+// A survey with one new file of traces has a new directory, but its other shots are as they were.
+void ShotFiles::take_unchanged_shots(const std::vector<int>& shots, const std::vector<uint64_t>& origins) const {
+  for (const std::filesystem::path& folder : std::filesystem::directory_iterator(directory_.parent_path())) {
+    const ShotFiles other(folder, shots_, cells_);
+    const std::vector<uint64_t> theirs = other.read_origins();
+    if (folder == directory_ || theirs.size() != origins.size()) continue;
+    for (const int shot : shots) {
+      std::error_code error;  // one that it lacks is named next
+      if (theirs.at(shot) == origins[shot]) create_hard_link(other.path(shot), path(shot), error);
+    }
+  }
+}
+
+void ShotFiles::require_shots(const std::vector<int>& shots) const {
+  std::vector<int> lacking;
+  std::ranges::set_intersection(missing(), shots, std::back_inserter(lacking));
+  if (!lacking.empty())
+    fail("{} lacks shots whose tasks are done, so this one could never be stacked; add {} to --redo",
+         directory_.string(), fmt::join(lacking, ","));
 }
 
 // If one command's tasks came to different surveys, no directory would get all the shots, and no task would stack them.

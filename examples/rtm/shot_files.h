@@ -9,6 +9,8 @@
 #include <filesystem>
 #include <vector>
 
+#include "options.h"
+
 namespace seismic {
 
 class ShotFiles {
@@ -17,14 +19,18 @@ class ShotFiles {
       : directory_(std::move(directory)), shots_(shots), cells_(cells) {}
 
   std::filesystem::path path(int shot) const;
-  // Makes the directory, and throws if `write` would be refused. `command` is a digest of the arguments.
-  void prepare(int shot, uint64_t command) const;
+  // Makes the directory, and throws if `write` would be refused, or the shot could never be stacked.
+  // `origins` has, for each shot, a digest of all that its image is made from.
+  void prepare(int shot, const Options& options, const std::vector<uint64_t>& origins) const;
   void write(int shot, const std::vector<float>& image) const;
   std::vector<int> missing() const;
   // Throws if any file is missing or damaged.
   std::vector<float> stack() const;
 
  private:
+  std::vector<uint64_t> read_origins() const;
+  void take_unchanged_shots(const std::vector<int>& shots, const std::vector<uint64_t>& origins) const;
+  void require_shots(const std::vector<int>& shots) const;
   void claim_for(uint64_t command) const;
 
   std::filesystem::path directory_;

@@ -243,6 +243,8 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) {
        if (!text.empty()) s.redone_at = parse_integer(text, 0, INT64_MAX);
      }},
+    {"HALYARD_DONE_BEFORE", "", "set by the launcher: for a task of --redo, the tasks that earlier jobs have done",
+     nullptr},
     {"HALYARD_TASKS", "", "set by the launcher: in a job of tasks, how many there are", nullptr},
     {"HALYARD_SURVEYED", "", "set by the launcher: in a job of tasks, the digests of the inputs",
      [](Settings& s, Text text) { s.surveyed_inputs = parse_surveyed_inputs(text); }},

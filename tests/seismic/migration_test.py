@@ -4,6 +4,7 @@ import math
 import os
 import random
 import re
+import shutil
 import signal
 import struct
 import subprocess
@@ -284,6 +285,20 @@ class Pools(WithFolder):
             lost.process.kill()
             self.assertCountEqual([each.wait(job.LONGEST) for each in job.launchers.values()], [0, 0, -signal.SIGKILL], job)
             self.assert_stacked(job, undisturbed(*SMALL[:2], "--shots", 12, *SMALL[4:]))
+
+    def test_a_redone_task_that_could_never_be_stacked_names_the_others_to_redo(self) -> None:
+        def survey(*redo: Any) -> LoopbackJob:
+            return start(1, *SMALL, "--shot-dir", self.folder / "shots", restarts=1,
+                         launch=["--tasks", 3, "--ranks-per-task", 1, "--checkpoint-dir", self.folder / "saved", *redo])
+        with survey() as job:
+            self.assertEqual(job.finish(), 0, job)
+        shutil.rmtree(self.folder / "shots")
+        with survey("--redo", 0) as job:
+            self.assertNotEqual(job.finish(), 0, job)
+            self.assertIn("add 1,2 to --redo", "".join(job.errors))
+        with survey("--redo", "0-2") as job:
+            self.assertEqual(job.finish(), 0, job)
+            self.assert_stacked(job, undisturbed())
 
     def test_fewer_tasks_than_shots_are_refused(self) -> None:
         with self.pool(1, 1, "--shots", 3, tasks=2) as job:

@@ -202,7 +202,7 @@ void Launcher::note_version(const Record& record) {
   station_.set_index(self ? self->index : kNoHost, record.shape);
   ledger_ ? ledger_->follow(record) : balance_.follow(record);
   for (const auto& [id, world] : record.worlds)
-    if (world.uses(token_)) worlds_.try_emplace(id, host_, id, record.tasks.redos, now());
+    if (world.uses(token_)) worlds_.try_emplace(id, host_, id, record.tasks, now());
 }
 
 record::HostReport Launcher::follow_record() {

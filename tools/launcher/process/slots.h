@@ -38,7 +38,8 @@ class Slots {
 // What sets a task's processes apart from those of a whole job.
 struct LocalTask {
   uint32_t number = 0;
-  uint64_t redone_at = 0;  // as in JobOptions, if it is one of those
+  uint64_t redone_at = 0;     // as in JobOptions, if it is one of those
+  std::string done_before{};  // for such a task, those that earlier jobs have done
   Slots::ByRank slots{};
 };
 

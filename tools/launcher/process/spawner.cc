@@ -48,6 +48,7 @@ struct ChildResources {
     for (const SocketPair* pair : {&control, &pmi}) set_option(pair->ours, SOL_SOCKET, SO_PASSCRED, 1);
     if (task) variables.push_back(fmt::format("HALYARD_TASK={}", task->number));
     if (task && task->redone_at != 0) variables.push_back(fmt::format("HALYARD_REDONE_AT={}", task->redone_at));
+    if (task && task->redone_at != 0) variables.push_back("HALYARD_DONE_BEFORE=" + task->done_before);
     if (port != 0) variables.push_back(fmt::format("HALYARD_RESERVED_PORT={}", port));
     std::ranges::copy(pmix.variables(rank), std::back_inserter(variables));
     for (std::string& variable : variables) environment.insert(environment.end() - 1, variable.data());
@@ -100,10 +101,10 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
                options.block_of(options.host_index).count <= kMostTerminals;
   for (char** entry = environ; *entry; ++entry) {
     const std::string_view variable = *entry;
-    const bool outer_launcher = variable.starts_with("PMI_") || variable.starts_with("PMIX_") ||
-                                variable.starts_with("HALYARD_RANK=") || variable.starts_with("HALYARD_LAUNCHER_FD=") ||
-                                variable.starts_with("HALYARD_RESERVED_PORT=") ||
-                                variable.starts_with("HALYARD_REDONE_AT=");
+    const bool outer_launcher =
+        variable.starts_with("PMI_") || variable.starts_with("PMIX_") || variable.starts_with("HALYARD_RANK=") ||
+        variable.starts_with("HALYARD_LAUNCHER_FD=") || variable.starts_with("HALYARD_RESERVED_PORT=") ||
+        variable.starts_with("HALYARD_REDONE_AT=") || variable.starts_with("HALYARD_DONE_BEFORE=");
     if (!outer_launcher && !(options.tasks > 0 && variable.starts_with("HALYARD_TASK=")))
       environment_.emplace_back(variable);
   }

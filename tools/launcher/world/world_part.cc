@@ -74,16 +74,20 @@ std::vector<Verdict> verdicts_for(const Start& start, const Cause& cause) {
   return verdicts;
 }
 
+LocalTask local_task(record::WorldId id, const record::Tasks& tasks) {
+  const uint64_t redone_at = tasks.redos.latest_date_of(id);
+  return {.number = id, .redone_at = redone_at, .done_before = redone_at != 0 ? tasks.inherited.text() : ""};
+}
+
 }  // namespace
 
-WorldPart::WorldPart(const Host& host, record::WorldId id, const record::Redos& redos, Time now)
+WorldPart::WorldPart(const Host& host, record::WorldId id, const record::Tasks& tasks, Time now)
     : host_(host),
       id_(id),
       duties_(host.token, id),
       vigil_(host.settings.failure_timeout, host.options.tasks > 0),
       ranks_(host.loop, host.processes, host.settings, *this,
-             host.options.tasks > 0 ? std::optional(LocalTask{.number = id, .redone_at = redos.latest_date_of(id)})
-                                    : std::nullopt),
+             host.options.tasks > 0 ? std::optional(local_task(id, tasks)) : std::nullopt),
       began_(now) {}
 
 WorldPart::Run::Run(WorldPart& part, Start its_start, Time now)

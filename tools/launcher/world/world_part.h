@@ -15,7 +15,7 @@ namespace halyard::launcher {
 
 class WorldPart final : LocalRanks::Listener {
  public:
-  WorldPart(const Host& host, record::WorldId id, const record::Redos& redos, Time now);
+  WorldPart(const Host& host, record::WorldId id, const record::Tasks& tasks, Time now);
 
   // To be called after each pass of the loop, and for each version of the record.
   void update(const Record& record, const Circumstances& circumstances, Time now);
