@@ -42,6 +42,7 @@ describe the old one, which commit d20d084 has.
 | [declared-state](declared-state.md) | How are time levels declared, and where does state go whose size changes? |
 | [tasks](tasks.md) | How do thousands of shots share one pool, and what does that cost? |
 | [cheap-shots](cheap-shots.md) | What does it cost to protect a shot, and an optimizer that cannot be saved? |
+| [knowing-a-sum-by-its-function](knowing-a-sum-by-its-function.md) | How is a saved sum known to be of the same function? |
 
 | Moving data | |
 |---|---|

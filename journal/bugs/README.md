@@ -12,13 +12,8 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [Undeclared files pass, or fail, at the edges of the proof](undeclared-files-at-their-edges.md)
 - [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
 - [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
-- [Inversions, Fortran and the examples resume wrongly](inversions-fortran-and-examples.md)
 - [A cut-off rank whose put is stuck in a page fault runs on beside its successor](blocked-lock-keeps-a-cut-off-rank-running.md)
-- [A Devito operator with a Function on a side strip never resumes, and nothing says so](devito-function-on-a-subdomain-never-resumes.md)
 - [`fg` wakes ranks that the job has given up](fg-continues-ranks-that-were-given-up.md)
-- [A Fortran checkpoint saves a deallocated field that was added by `halyard_checkpoint_add_grid`](fortran-add-grid-saves-a-freed-field.md)
-- [With fortran.md's numbering, `checkpoint export` gives the field of the step before](fortran-manual-exports-the-level-before.md)
-- [Fortran's `halyard_grid_write_npy` writes a deallocated field](fortran-write-npy-writes-a-freed-field.md)
 - [Choices, former inputs, skipped saves and shots go wrong at their edges](checkpoint-rules-at-their-edges.md)
 - [`--resume-step` for a task is forgotten if the survey is stopped before that task's turn](resume-step-of-a-waiting-task-is-forgotten.md)
 - [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
@@ -154,6 +149,10 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A wait saw another thread's plain store only after a second](plain-store-is-seen-late.md)
 - [A drain succeeded though nothing had been handed over](drains-that-only-seemed-done.md)
 - [A shot's loop saved or resumed the wrong state](loops-and-sums-of-shots.md)
+- [Inversions and `halyard-rtm` resumed wrongly, or not at all](inversions-fortran-and-examples.md)
+- [Fortran saved, restored or wrote an array that the program had freed](fortran-freed-arrays.md)
+- [With fortran.md's numbering, `checkpoint export` gave the field of the step before](fortran-manual-exports-the-level-before.md)
+- [A Devito operator with a Function on a side strip never resumed](devito-function-on-a-subdomain-never-resumes.md)
 - [A killed launcher ended a job that had restarts left](dying-launcher-looks-like-an-own-error.md)
 - [`--tasks 0100` ran 64 tasks](leading-zeros.md)
 - [A second small rack lost the checkpoint](second-small-rack.md)

@@ -8,13 +8,11 @@ Each name is a script in [`tests/open`](../../tests/open/README.md), which is ex
 | Script | How it shows | Cause |
 |---|---|---|
 | `resume-step-of-a-later-loop-is-forgotten` | A job with `--resume-step second:40` gets `SIGTERM` while it repeats the first loop's last steps. The next job leaves the option out, and takes the rejected step 50. | A choice is recorded only at the named object's restore (`restore.cc`). The loops before it step and save with no trace of it. It is kin to [a waiting task's step](resume-step-of-a-waiting-task-is-forgotten.md). |
-| `finished-shot-is-checked-at-its-old-path` | A job with a `description` is resumed on a copy of its data's folder, in which a finished shot has been corrected. The total has the old shot. | An object's own inputs may move if their contents are the same. A former input is read at its recorded path, where the old copy still is (`former_inputs.cc`). That the own inputs have moved raises no doubt. |
 
 ## A right job hangs, fails or is refused
 
 | Script | How it shows | Cause |
 |---|---|---|
-| `sum-fails-for-good-after-a-full-disk` | After `NoResources` the program makes room, and asks for the sum again. Every try gives the old error. | If a shot's object is kept, `_begin_round` waits for the last save, and `wait` reports a failed one each time. With `interval_steps`, the same step is not saved again. |
 | `restart-makes-a-fetched-file-a-former-input` | Under `HALYARD_TRUST_INPUTS`, each shot fetches its data unless that is there, and removes it afterwards. After one restart, a later job is refused since that file is gone. | A file counts as the job's own only if it has changed since this *process* began (`FormerInputs::add_declared`). |
 | `returning-host-is-refused-for-resume-step` | A survey runs with `--resume-step` for a task, and finishes that task. A host that comes back with the same options and `--spare` exits with 1, and advises `--redo`. | `refuse_step_of_done_task` looks at the disk before the launcher knows that it joins the job which has done that task. |
 
@@ -30,6 +28,8 @@ Each name is a script in [`tests/open`](../../tests/open/README.md), which is ex
 |---|---|---|---|
 | `finalize-hangs-over-two-skipped-saves` | Two objects are stepped by hand with `directory_interval_steps`. `halyard_finalize` never returns. | Closing such an object now waits for every member (`CatchUp::finish`). `Process::leave` closes the objects in an order that follows their addresses, which differs between ranks. | They are closed in the order in which they were made. |
 | `two-groups-shots-share-one-name` | Shots of two groups each make a `Checkpoint` with a `directory` and no name. The job fails with no fault, though 0.3.0 runs it. | Inside a shot the default name has become `shot-` and the sum's digest (`_checkpoint.py`). It lacks the first member's rank, so both groups claim one folder. | It has that rank again. |
+
+`finished-shot-is-checked-at-its-old-path` and `sum-fails-for-good-after-a-full-disk` are [fixed too](inversions-fortran-and-examples.md).
 
 ## A test that had lost its case
 

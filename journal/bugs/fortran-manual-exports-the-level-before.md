@@ -1,11 +1,12 @@
-# With fortran.md's numbering, `checkpoint export` gives the field of the step before
+# With fortran.md's numbering, `checkpoint export` gave the field of the step before
 
-**Open.** A model found it, testing 37323776. No fix has been tried.
+**Found by** a model, testing 37323776. With a `directory`, the manual's own program exported "from step 80" the field after 79 steps.
 
-**How it shows.** The manual's own program, with a `directory`: export says "from step 80", and the file equals the field after 79 steps. The script has the same numbering.
+**Cause.** It called `halyard_checkpoint_step(step - 1)` and then `halyard_grid_bind_step(step)`. Export takes level `step mod n` of the checkpoint's step.
 
-**How often.** Every run. The control numbers levels as checkpoints.
+**Fix.** The manual gives both calls one number, and says why. The changelog tells a program with the old numbering how to name its level.
 
-**Cause.** docs/fortran.md calls `halyard_checkpoint_step(step - 1)` and then `halyard_grid_bind_step(step)`; export takes level `step mod n` of the checkpoint's step. The script keeps the old numbering, so it goes on showing if only the manual is changed.
+**The library cannot mend the old numbering.** It could record how far the bound level is ahead of the checkpoint's step. But a right program that computes level `s + 1` and then exchanges it makes the very same calls, and its level of step `s` is `s mod n`.
 
-**Test.** [`fortran-manual-exports-the-level-before`](../../tests/open/languages/fortran-manual-exports-the-level-before.py), which is expected to fail.
+**Test.** [`fortran-manual-exports-the-level-before`](../../tests/open/languages/fortran-manual-exports-the-level-before.py). The tester's script had its own copy of the old numbering, which no fix of the manual could reach.
+It now takes the program from the manual, and compares the export with a run of 80 steps. It fails with the old manual.

@@ -15,6 +15,3 @@
 A check of the entries' identities alone would cost a tenth of that, but misses changed shapes and bindings. To get the time back, the library would have to call the checks just before it saves.
 
 A shot's own checkpoint that 0.3.0 saved under a name of the program's is not found, so that shot is repeated once.
-
-**Not fixed here.** `more-iterations-replay-another-bands-sums` needs a sum to be known by its function. Digesting a closure's values would refuse right programs, whose closures hold timers and scratch arrays.
-An idea that was not tried: where a function differs, compute one round again, and compare its bits with the record.
