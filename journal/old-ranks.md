@@ -47,8 +47,9 @@ The times are from one silent host until the job works again, with the default t
 Then each such touch runs through some survivor's rank, which has received a datagram from a lost host no earlier. So each rank notes when it last heard each host, in memory that its launcher reads after its death.
 A survivor waits 155% from its latest such time, by its own clock, and then says so. The planner needs that word from every survivor. No time crosses the network, and no verdict matters.
 
+- The rank's own report is no proof, since it may never come. So the detector keeps the end of that lease in the same memory, and [the guard kills by it](bugs/exec-behind-a-cut-is-never-stopped.md).
 - A rank with no alert takes its observers for the majority. So this rule is used only if every lost host had an observer on a survivor.
-- A rank that has left no log, as with an older library, counts as having heard everybody until it ended.
+- A rank that has left no log, as with an older library, counts as having heard everybody until it ended, and outlives no lease.
 - Ranks that have finalized have no detector, and get 3 s more. None can have finalized unless all have entered `halyard_finalize`, which the log shows too. So only a loss at the very end pays for that.
 
 **Their verdict on a survivor.** Lost hosts that have the ranks' majority keep their lease. Within 150% of a survivor's going they have a verdict on it, or have lost touch with those who do, which ends the lease 155% later.

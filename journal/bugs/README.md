@@ -7,13 +7,10 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
-- [A cut-off rank that calls `exec` is never stopped](exec-behind-a-cut-is-never-stopped.md)
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [Undeclared files pass, or fail, at the edges of the proof](undeclared-files-at-their-edges.md)
 - [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
 - [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
-- [A cut-off rank whose put is stuck in a page fault runs on beside its successor](blocked-lock-keeps-a-cut-off-rank-running.md)
-- [`fg` wakes ranks that the job has given up](fg-continues-ranks-that-were-given-up.md)
 - [Choices, former inputs, skipped saves and shots go wrong at their edges](checkpoint-rules-at-their-edges.md)
 - [`--resume-step` for a task is forgotten if the survey is stopped before that task's turn](resume-step-of-a-waiting-task-is-forgotten.md)
 - [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
@@ -35,9 +32,7 @@ These can hang or end a job, or cost time:
 
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
 - [A save that 0.1 never finished makes `verify` and `export` fail for good](cut-old-save-fails-verify-and-export-for-good.md)
-- [A drain of the relay succeeds, and the job then ends with its checkpoint](draining-the-relay-ends-the-job.md)
 - [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)
-- [The loss of the relay ends a job, though a free spare reaches both other hosts](spare-does-not-relay-for-the-keepers.md)
 - [A kill in a loop's first save makes `upgrade` fail for good, and the job is refused](upgrade-fails-for-good-after-a-cut-first-save.md)
 - [After `upgrade`, a once lost host's disk keeps two old checkpoints, and no save reaches the disks](upgraded-lost-hosts-disk-stays-full.md)
 - [A drain waits 10 s for a group that has finished its shot](drain-between-shots.md)
@@ -133,6 +128,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 ## Fixed
 
 - [A cut-off rank that resigns runs on beside its successor](resigned-rank-outlives-a-cut.md)
+- [A cut-off rank that sent no bad news was never stopped](exec-behind-a-cut-is-never-stopped.md)
+- [Two hosts that were cut apart ended with their relay](draining-the-relay-ends-the-job.md)
 - [A job's own beacon changes its declared input](beacon-changes-a-declared-input.md)
 - [The new code for files spun in `halyard_finalize`, and aborted when memory was short](finalize-spins-after-a-mismatch.md)
 - [A script that ended with `exec` sometimes waited for a minute, and failed](exec-after-a-wrapped-program.md)

@@ -1,11 +1,18 @@
-# A cut-off rank that calls `exec` is never stopped
+# A cut-off rank that sent no bad news was never stopped
 
-**Open.** A model found it, testing 4b7de4a9. No fix has been tried.
+**Found by** a model, testing 4b7de4a9. 0.3.0 has all three.
 
-**How it shows.** A host's only rank is cut off, and then calls exec without halyard_finalize. What it has become writes beside the new rank for as long as it was watched (22 s). Not tried: the exec after shmem_finalize, which docs/finer-rules.md allows.
+| Script | How it showed | Why no report came |
+|---|---|---|
+| `exec-behind-a-cut-is-never-stopped` | A cut-off rank called `exec`, and what it became wrote beside the new rank for 22 s. 4 of 4. | `exec` ends the detector |
+| `blocked-lock-keeps-a-cut-off-rank-running` | A cut-off rank put from a page whose fault never ends, and its other thread wrote on. 3 of 3. | The detector tells nothing while the agent's lock is blocked |
+| `fg-continues-ranks-that-were-given-up` | After Ctrl-Z and `fg`, an old rank added a line or two. 2 of 3. | A stopped rank says nothing, and the launcher then continued it |
 
-**How often.** 4 of 4; CONTROL=1 (no exec) passes. 0.3.0 has it too (1 of 1).
+**Cause.** A rank could outlive its launcher's lease while it was *watched*, which meant only that no bad news had come.
 
-**Cause (inferred).** exec ends the detector with no report, and the launcher still counts the rank as watched. It is the same mistake as in resigned-rank-outlives-a-cut and blocked-lock-keeps-a-cut-off-rank-running: "watched" means only that no bad news has come. One cure for these and for fg-continues-ranks-that-were-given-up: each detector stores its may_act_until in shared memory, and past the launcher's lease the launcher and its guard kill at that time.
+**Fix.** It now needs good news. At each turn the detector writes the end of its own lease into the contact log, or a time long past once it knows of any failure. Beyond the launcher's lease, the guard kills a rank at that time.
+The guard no longer peeks at unread reports. [The rule](../old-ranks.md#the-rule) has the proof.
 
-**Test.** [`exec-behind-a-cut-is-never-stopped`](../../tests/open/shapes/exec-behind-a-cut-is-never-stopped.py), which is expected to fail.
+**Test.** The three scripts, in `tests/open`, and the weather `mute` of `overlap_sim`. With the old guard that weather has an overlap in 66 seeds of 200, and now in none of 1,000.
+
+**Cost.** One store for each turn of the detector. A rank that shows no log no longer outlives the lease, so a link that starves the launchers for 3 s restarts it. That is one with a static 0.3.0, or with a clock of its own.

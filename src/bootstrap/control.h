@@ -18,12 +18,12 @@ constexpr Duration kCongestionReportPeriod = 2s;
 // From a rank to its launcher.
 struct Report {
   enum class Kind : uint32_t {
-    kEndpoint = 1,   // `endpoint` is this process's, and it waits for a Welcome; may carry its pidfd
-    kOverdue,        // its start-up deadline has passed, and it asks who is missing
-    kJoined,         // its detector runs; it is `rank`, at `endpoint`
-    kVerdict,        // it has heard `verdict`
-    kEvicted,        // it is out of the job, for the reason in `verdict`
-    kFinalized,      // it has in `step` when that was, for the guard of a launcher that is stopped
+    kEndpoint = 1,  // `endpoint` is this process's, and it waits for a Welcome; may carry its pidfd
+    kOverdue,       // its start-up deadline has passed, and it asks who is missing
+    kJoined,        // its detector runs; it is `rank`, at `endpoint`
+    kVerdict,       // it has heard `verdict`
+    kEvicted,       // it is out of the job, for the reason in `verdict`
+    kFinalized,
     kAbort,          // with `exit_status`; a refusal answers it, once every launcher knows
     kPage,           // carries its status page, for a trace if the job fails
     kEviction,       // it has decided `eviction`

@@ -27,11 +27,6 @@
 namespace halyard {
 namespace {
 
-Report dated(Report report) {
-  report.step = now().time_since_epoch().count();
-  return report;
-}
-
 constexpr Duration kLauncherTimeout = 1s;         // for one that is busy or stopped
 constexpr Duration kForAnAbortToSpread = 500ms;   // half of what the launcher then leaves this process
 constexpr Duration kBeforeTellingOthers = 100ms;  // of an abort; the launchers need about a millisecond
@@ -158,7 +153,8 @@ class Launched final : public Bootstrap {
   void report(const Report& report, const Fd& attachment) override {
     const Kind kind = report.kind;
     if (report.tells_of_failure()) has_heard_of_failure_ = true;
-    queue_.send(kind == Kind::kFinalized ? dated(report) : report, attachment);
+    if (kind == Kind::kFinalized && contacts_) contacts_->note_finalized(now());
+    queue_.send(report, attachment);
     if (kind == Kind::kEvicted || kind == Kind::kFinalized || kind == Kind::kAbort || kind == Kind::kExiting)
       queue_.flush(now() + kLauncherTimeout);
   }

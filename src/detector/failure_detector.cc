@@ -190,6 +190,7 @@ class FailureDetector::Running {
     membership.advance(time);
     owner_.may_act_until_ = membership.may_act_until();  // before a leave message says that this process has stopped
     owner_.calendar_lead_ = lead;
+    if (contacts_) contacts_->vouch_until(membership.vouches_until());
     for (const Membership::Outgoing& outgoing : membership.take_outgoing()) detours.send(outgoing, time);
     detours.keep_relays_warm(time);
     socket_.send_delayed(stop_ ? kNever : time);

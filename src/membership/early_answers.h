@@ -17,6 +17,7 @@ class EarlyAnswers {
   EarlyAnswers(const Timing& timing, const View& view, PeerTable& peers)
       : timing_(timing), view_(view), peers_(peers) {}
 
+  bool empty() const { return told_at_.empty(); }
   // Returns false if the owner has been told already.
   bool add(Identity process, Time now) { return told_at_.try_emplace(process, now).second; }
 

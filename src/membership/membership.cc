@@ -156,6 +156,11 @@ Time Membership::may_act_until() const {
   return lease_.is_in_question() ? kLongAgo : std::min(lease_.until(), awake_at_ + timing_.timeout);
 }
 
+Time Membership::vouches_until() const {
+  const bool knows_of_failure = phase_ == Phase::kExcluded || view_.first_verdict() || !early_answers_.empty();
+  return knows_of_failure ? kLongAgo : lease_.until();
+}
+
 std::vector<Identity> Membership::exits_to_monitor() const {
   std::vector<Identity> monitored;
   if (is_member()) monitored = exit_observers_;

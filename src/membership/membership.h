@@ -103,6 +103,8 @@ class Membership {
   // Until when the process may act as part of the job, unless a later `advance` extends that. From then on the others
   // may have gone on without it.
   Time may_act_until() const;
+  // Until when the process can show, by its own lease, that no restart has begun without it. Any failure ends that.
+  Time vouches_until() const;
 
   // The processes on this machine whose exits the owner must report with `handle_exit`.
   std::vector<Identity> exits_to_monitor() const;

@@ -58,6 +58,19 @@ class Trial {
     return recover();
   }
 
+  // Ranks are cut off, and their launchers never hear that from them.
+  std::optional<Duration> mute() {
+    settle(dice_.between(1, 3));
+    const std::vector<Token> hosts = site_.world().hosts();
+    std::vector<Token> side;
+    for (const int place : dice_.some(dice_.between(1, int(hosts.size())), int(hosts.size())))
+      side.push_back(hosts[place]);
+    split(side, Site::kAll);
+    site_.run_for(share(0, 100));
+    for (const Token token : side) site_.mute_ranks(site_.host(token), dice_.chance(0.5));
+    return dice_.chance(0.5) ? strike_often() : recover();
+  }
+
   std::optional<Duration> storm() {
     settle(dice_.between(0, int(site_.hosts().size())));
     if (dice_.chance(0.3)) site_.finalize_at = site_.now() + share(0, 200);
@@ -161,11 +174,9 @@ class Trial {
   Site site_;
 };
 
-const std::map<std::string, std::optional<Duration> (Trial::*)()> kWeathers{{"cut", &Trial::cut},
-                                                                            {"together", &Trial::together},
-                                                                            {"guests", &Trial::guests},
-                                                                            {"flicker", &Trial::flicker},
-                                                                            {"storm", &Trial::storm}};
+const std::map<std::string, std::optional<Duration> (Trial::*)()> kWeathers{
+    {"cut", &Trial::cut},         {"together", &Trial::together}, {"guests", &Trial::guests},
+    {"flicker", &Trial::flicker}, {"mute", &Trial::mute},         {"storm", &Trial::storm}};
 
 std::optional<Duration> run_trial(const std::string& weather, uint64_t seed, int hosts, Duration timeout, bool traces) {
   Dice dice(seed);
@@ -183,7 +194,8 @@ std::optional<Duration> run_trial(const std::string& weather, uint64_t seed, int
 int main(int count, char** words) {
   using namespace halyard;
   if (count < 4 || count > 6 || !sim::kWeathers.contains(words[1])) {
-    fmt::print(stderr, "usage: overlap_sim cut|together|guests|flicker|storm FIRST-SEED SEEDS [HOSTS [TIMEOUT-MS]]\n");
+    fmt::print(stderr,
+               "usage: overlap_sim cut|together|guests|flicker|mute|storm FIRST-SEED SEEDS [HOSTS [TIMEOUT-MS]]\n");
     return 2;
   }
   const uint64_t first = std::stoull(words[2]);

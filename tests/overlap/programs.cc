@@ -19,16 +19,17 @@ void Site::tick() {
     if (!host.runs(now_) || !host.run || !host.run->has_programs()) continue;
     bool has_changed = advance_stage(host);
     for (Run::Program& program : host.run->programs) {
-      if (program.is_alive && program.has_error() && program.ends_at == kNever)
+      if (program.member->membership && !program.member->dead)
+        program.vouched_until = program.member->membership->vouches_until();
+      if (program.is_alive && !program.is_mute && program.has_error() && program.ends_at == kNever)
         program.ends_at = now_ + (dice_.chance(odds_of_exit) ? dice_.up_to(50ms) : 24h);
       if (!program.is_alive || now_ < program.ends_at) continue;
       end_program(host, program);
       has_changed = true;
     }
-    if (!host.runs_launcher(now_))
-      guard(host);
-    else if (read_reports(host) || has_changed || now_ >= host.run->guards_deadline.watched)
+    if (host.runs_launcher(now_) && (read_reports(host) || has_changed || now_ >= host.run->guards_deadline.watched))
       run_launcher(host);
+    guard(host);
   }
   after(kTick, [this] { tick(); });
 }
@@ -74,7 +75,7 @@ bool Site::have_all_reached(const Run& run, Stage stage) {
 // The last message of a barrier may take long, and is not lost in a cut. Returns whether the stage has changed.
 bool Site::advance_stage(Host& host) {
   Run& run = *host.run;
-  const auto is_unharmed = [](const Run::Program& each) { return each.is_alive && !each.has_error(); };
+  const auto is_unharmed = [](const Run::Program& each) { return each.is_alive && !each.is_mute && !each.has_error(); };
   if (!std::ranges::all_of(run.programs, is_unharmed)) return false;
   const Stage before = run.stage;
   if (before == Stage::kStarted && host.runs_launcher(now_) && host.duties.may_admit() &&
@@ -103,6 +104,7 @@ bool Site::read_reports(Host& host) {
   Run& run = *host.run;
   bool has_news = false;
   for (Run::Program& program : run.programs) {
+    if (program.is_mute && program.is_alive) continue;
     const Process& member = *program.member;
     const size_t errors = member.verdicts.size() + member.out.has_value() + !program.is_alive;
     if (std::exchange(program.errors_read, errors) == errors) continue;
@@ -122,10 +124,10 @@ bool Site::read_reports(Host& host) {
 // What OrphanKiller does with the deadline that its launcher last gave it.
 void Site::guard(Host& host) {
   Run& run = *host.run;
-  if (now_ < run.guards_deadline.unwatched) return;
+  const launcher::KillDeadline& deadline = run.guards_deadline;
+  const bool has_logs = run.world.hosts().size() > 1;
   for (Run::Program& program : run.programs)
-    if (now_ >= run.guards_deadline.watched || program.has_error() ||
-        now_ - launcher::kUnleasedAfterFinalize >= run.finalized_at)
+    if (now_ >= (has_logs ? deadline.by_log(program.vouched_until, run.finalized_at) : deadline.watched))
       end_program(host, program);
 }
 
@@ -135,6 +137,15 @@ void Site::end_program(Host& host, Run::Program& program) {
   job.run_until(now_);
   job.kill(*program.member);
   if (host.runs_launcher(now_) && program.member->membership) job.announce_exit(*program.member);
+}
+
+void Site::mute_ranks(Host& host, bool ends_detectors) {
+  if (!host.runs(now_) || !host.run || host.run->stage != Stage::kWorking) return;
+  host.run->job->run_until(now_);
+  for (Run::Program& program : host.run->programs) {
+    program.is_mute = true;
+    if (ends_detectors && !program.member->dead) host.run->job->kill(*program.member);
+  }
 }
 
 void Site::kill_a_rank(Host& host) {

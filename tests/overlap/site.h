@@ -21,6 +21,8 @@ struct Run {
     Time ends_at = kNever;
     bool is_alive = true;
     size_t errors_read = 0;  // by its launcher
+    bool is_mute = false;    // it reports nothing, and never exits
+    Time vouched_until = kLongAgo;
     bool has_error() const { return member->out || !member->verdicts.empty(); }
   };
 
@@ -29,7 +31,7 @@ struct Run {
   World* job = nullptr;
   std::vector<Program> programs{};
   Stage stage = Stage::kStarted;
-  Time finalized_at = kNever;
+  Time finalized_at = kLongAgo;
   bool is_calm = true;
   launcher::KillDeadline guards_deadline{};
   record::Contacts contacts{};
@@ -72,6 +74,8 @@ class Site {
   void pause(Host& host, Duration span);
   void stop_launcher(Host& host, Duration span) { host.stopped_until = std::max(host.stopped_until, now_ + span); }
   void kill_a_rank(Host& host);
+  // As by a lock that is blocked. If they lose their detectors too, it is as by exec.
+  void mute_ranks(Host& host, bool ends_detectors);
 
   void after(Duration delay, std::function<void()> event) { events_.emplace(now_ + delay, std::move(event)); }
   void run_for(Duration span);

@@ -17,6 +17,14 @@ bool places_absent_host(const Record& record) {
          std::ranges::any_of(record.worlds.at(0).placement, is_absent, &record::Share::host);
 }
 
+// Where the keepers are few, a spare may be the only host that two of them both reach.
+std::vector<Token> relays_of(const Record& record) {
+  std::vector<Token> relays = record.keepers;
+  for (auto each = record.members.begin(); each != record.members.end() && relays.size() < record::kMostKeepers; ++each)
+    if (!each->second.silent && !record.is_keeper(each->first)) relays.push_back(each->first);
+  return relays;
+}
+
 }  // namespace
 
 Launcher::Launcher(const JobOptions& options, const Settings& settings, const std::vector<std::string>& command,
@@ -181,7 +189,7 @@ void Launcher::note_version(const Record& record) {
     if (each.host != token_ && each.version + kVersionsBeforeForgetting > noted_ &&
         each.version + kVersionsBeforeForgetting <= record.version)
       mesh_.forget(each.host);
-  mesh_.set_relays(record.keepers);
+  mesh_.set_relays(relays_of(record));
   noted_ = record.version;
 
   const record::Member* self = record.member(token_);
@@ -221,6 +229,7 @@ record::HostReport Launcher::follow_record() {
       shown != kNoToken && !record->member(shown))
     node_->handle(shown, encoding::encode(record::Envelope{0, record::Redirect{shown}}), now());
   if (record->keepers.size() > 2) awaits_vote_until_ = kLongAgo;
+  report.relays = relay_.has_served_since(now() - kRelayInUse);
   report.lacks_ports = station_.lacks_ports(*record);
   const Circumstances circumstances{node_->lease_end(),    now() < node_->lease_end(),
                                     node_->next_keepers(), input_copies_.update(*record),

@@ -23,6 +23,17 @@ constexpr const char* kNowhereToGo = "no spare is free, and every other host is 
 constexpr const char* kCutShortByNotice =
     "it was ended by a signal before it had handed over all its files; keep the machine, or its --checkpoint-dir";
 
+constexpr const char* kLastRelay = "it relays between two hosts that cannot reach each other, and no other host could";
+
+// Neither of two hosts that are cut apart has a majority.
+bool is_last_relay(const Situation& situation, Token host) {
+  const auto could_stay = [&](const auto& each) {
+    return each.first != host && each.second.stays() && situation.hears(each.first);
+  };
+  const Observation* seen = situation.survey.of(host);
+  return seen && seen->report.relays && std::ranges::count_if(situation.record.members, could_stay) < 3;
+}
+
 bool has_room(const Situation& situation) {
   return situation.record.has_tasks() ? fits_a_task(situation.record) : lay_out(situation).has_value();
 }
@@ -220,6 +231,10 @@ Entry plan_drains(const Situation& situation) {
     if (!record.member(request.host)->stays()) continue;
     if (record.restarts == 0) return {Refusal{request.id, "the job was not started with --restarts"}};
     if (const std::string* objection = situation.objection()) return {Refusal{request.id, *objection}};
+    if (is_last_relay(situation, request.host)) {
+      if (situation.is_settled()) return {Refusal{request.id, kLastRelay}};
+      continue;
+    }
     Record without = record;
     Member& leaver = without.members.at(request.host);
     leaver.leaving = Member::Leaving::kDrain;

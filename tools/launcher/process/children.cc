@@ -20,6 +20,10 @@ void Children::add_member(const RankProcess& process, const Fd& pidfd) {
   if (const auto slot = slots_.find(&process); slot != slots_.end()) orphan_killer_.set_member(slot->second, pidfd);
 }
 
+void Children::show_log(const RankProcess& process, const Fd& file) {
+  if (const auto slot = slots_.find(&process); slot != slots_.end()) orphan_killer_.set_log(slot->second, file);
+}
+
 void Children::release(const RankProcess& process) {
   freed_slots_.push_back(slots_.extract(&process).mapped());
   orphan_killer_.set(freed_slots_.back(), {});

@@ -19,11 +19,11 @@ class Children {
   void add(RankProcess& process);
   // `pidfd` is of the process that joins the job from inside that wrapper.
   void add_member(const RankProcess& process, const Fd& pidfd);
-  // The guard enforces it if the launcher does not run. It needs to see the reports of a rank that is watched.
+  // The guard enforces it if the launcher does not run.
   void set_kill_deadline(const RankProcess& process, const KillDeadline& kill_deadline) {
     orphan_killer_.set_kill_deadline(slots_.at(&process), kill_deadline);
   }
-  void show_reports(const RankProcess& process) { orphan_killer_.set_reports(slots_.at(&process), process.control()); }
+  void show_log(const RankProcess& process, const Fd& file);
   // It has ended, or is left to finish its core dump.
   void release(const RankProcess& process);
   // Nobody is to be told when it exits.

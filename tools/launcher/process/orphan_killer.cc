@@ -11,6 +11,7 @@
 #include "base/assert.h"
 #include "base/process_handle.h"
 #include "base/threads.h"
+#include "bootstrap/contact_log.h"
 #include "bootstrap/control.h"
 #include "bootstrap/sources.h"
 #include "launcher/core/pipes.h"
@@ -44,8 +45,7 @@ class OrphanKiller::Guard {
  private:
   struct Held {
     Fd member;
-    Fd reports;
-    Time finalized_at = kNever;  // by a report that the launcher has not read
+    std::optional<ContactLog> log;
   };
 
   // Returns whether the launcher is still there.
@@ -54,9 +54,8 @@ class OrphanKiller::Guard {
     Fd descriptor;
     errno = 0;
     if (!receive_packet(launcher, writable_bytes_of(gift), descriptor)) return errno == EAGAIN || errno == EINTR;
-    if (gift.kind == Gift::kEarlierDeadline) return true;
-    Held& held = held_[gift.slot];
-    (gift.kind == Gift::kMember ? held.member : held.reports) = std::move(descriptor);
+    if (gift.kind == Gift::kMember) held_[gift.slot].member = std::move(descriptor);
+    if (gift.kind == Gift::kLog) held_[gift.slot].log = ContactLog::open(descriptor);
     return true;
   }
 
@@ -80,21 +79,13 @@ class OrphanKiller::Guard {
     return next + kGuardsHeadStart;
   }
 
+  // A log that has not come, or cannot be mapped, vouches for nothing.
   bool is_overdue(size_t slot, Time late) {
-    Held& held = held_[slot];
-    if (late < slots_[slot].unwatched.load()) return held.finalized_at = kNever, false;
-    if (late >= slots_[slot].watched.load()) return true;
-    const int from_the_first = 0;
-    if (setsockopt(held.reports.get(), SOL_SOCKET, SO_PEEK_OFF, &from_the_first, sizeof from_the_first) != 0)
-      return false;
-    for (Report report; recv(held.reports.get(), &report, sizeof report, MSG_PEEK | MSG_DONTWAIT) > 0;) {
-      if (report.tells_of_failure()) return true;
-      if (report.kind == Report::Kind::kExiting && held.finalized_at == kNever) return true;
-      if (report.kind != Report::Kind::kFinalized) continue;
-      // The keepers' wait counts from then, and not from this look. An older library gives no time.
-      held.finalized_at = std::min({held.finalized_at, now(), report.step == 0 ? kNever : Time(Duration(report.step))});
-    }
-    return late - kUnleasedAfterFinalize >= held.finalized_at;
+    const Time unwatched = slots_[slot].unwatched;
+    const KillDeadline deadline{std::max(unwatched, slots_[slot].watched.load()), unwatched};
+    if (!slots_[slot].has_log) return late >= deadline.watched;
+    const std::optional<ContactLog>& log = held_[slot].log;
+    return late >= (log ? deadline.by_log(log->vouched_until(), log->finalized_at()) : unwatched);
   }
 
   void kill_family(size_t slot) {
@@ -130,9 +121,15 @@ OrphanKiller::~OrphanKiller() {
 
 void OrphanKiller::set(size_t slot, const Family& family) {
   set_kill_deadline(slot, {});
+  slots()[slot].has_log = false;
   slots()[slot].is_killed = false;
   slots()[slot].mark = family.mark;
   slots()[slot].group = family.group;
+}
+
+void OrphanKiller::set_log(size_t slot, const Fd& file) {
+  send({slot, Gift::kLog}, file);
+  slots()[slot].has_log = true;
 }
 
 void OrphanKiller::set_kill_deadline(size_t slot, const KillDeadline& kill_deadline) {

@@ -58,7 +58,6 @@ class RankProcess {
   pid_t pid() const { return pid_; }
   pid_t member_pid() const { return member_pid_; }  // of the latest member, or else of the child
   const Family& family() const { return family_; }
-  const Fd& control() const { return control_; }
 
   Stage stage() const { return stage_; }
   Rejoin rejoin() const { return rejoin_; }

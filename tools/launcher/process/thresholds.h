@@ -70,6 +70,8 @@ constexpr Duration kWarningOfCut = 300ms;
 constexpr Duration kGuardsHeadStart = 5ms;
 constexpr Duration kGuardsLook = 10ms;
 constexpr Duration kGuardsLongestSleep = 2s;
+// A host counts as a relay for so long after it has carried data.
+constexpr Duration kRelayInUse = 5s;
 // A launcher that has left keeps its connections for so many versions of the record.
 constexpr uint64_t kVersionsBeforeForgetting = 8;
 // How long a launcher goes on once half of the keepers have exited. Its list of them may be out of date.

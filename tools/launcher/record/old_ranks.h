@@ -2,7 +2,7 @@
 // files, so no new rank may take a step before that. Hosts, their guards and the planner all take the times from here.
 //
 // A host kills its ranks when its lease from the keepers ends. But a full link can starve that lease, and must fail
-// nobody. So watched ranks may outlive it, for as long as something else is certain to stop them:
+// nobody. So ranks may outlive it while their detectors vouch for them in their ContactLogs. These things end that:
 //
 // - Their own lease, which ends 3 s after they were last in touch with most of the ranks. If the lost hosts lack that
 //   majority, their last touch was with a survivor, and each survivor knows when it last heard from them.

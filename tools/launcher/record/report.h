@@ -126,6 +126,7 @@ struct HostReport {
   bool cannot_wait = false;  // with a notice: there is no more time for the ranks to save
   bool is_slow = false;      // it holds the job back, and would yield to a spare
   bool lacks_ports = false;  // processes that cannot be killed hold some that its ranks need
+  bool relays = false;       // it carries data between ranks that cannot reach each other
   std::vector<DrainRequest> drains;
   std::vector<ResizeRequest> resizes;
   RecutFacts recut;             // as its ranks have said, in any incarnation
@@ -139,8 +140,8 @@ struct HostReport {
   bool doubts_ledger = false;   // that may be another command's, so no task is to begin
   std::optional<LedgerReport> ledger{};
   StoreReport store;
-  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, resizes, recut, ending, flaw,
-                 doubt, objection, has_input, done_earlier, own_redo, doubts_ledger, ledger, store)
+  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, relays, drains, resizes, recut, ending,
+                 flaw, doubt, objection, has_input, done_earlier, own_redo, doubts_ledger, ledger, store)
 
   const WorldReport* of(WorldId world) const {
     const auto found = std::ranges::find(worlds, world, &WorldReport::world);

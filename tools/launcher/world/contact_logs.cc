@@ -1,7 +1,5 @@
 #include "launcher/world/contact_logs.h"
 
-#include "base/error.h"
-
 namespace halyard::launcher {
 namespace {
 
@@ -16,24 +14,19 @@ void add_log_to(record::Contacts& contacts, const ContactLog& log) {
 
 }  // namespace
 
-// A log that cannot be used stays missing, which costs only time. So does one by another clock, as in a container.
-void ContactLogs::add(Rank rank, const Fd& file, Time now) {
-  if (!file) return;
-  std::optional<ContactLog> log;
-  try {
-    log.emplace(file, Mapping::Access::kRead);
-  } catch (const Error&) {
-    return;
-  }
-  if (log->started_at() < began_at_ || log->started_at() > now) return;
+// A log that cannot be used stays missing. So does one by another clock, as in a container.
+bool ContactLogs::add(Rank rank, const Fd& file, Time now) {
+  std::optional<ContactLog> log = ContactLog::open(file);
+  if (!log || log->started_at() < began_at_ || log->started_at() > now) return false;
   if (const auto earlier = logs_.find(rank); earlier != logs_.end()) add_log_to(earlier_, earlier->second);
   logs_.insert_or_assign(rank, std::move(*log));
   added_ += 1;
+  return true;
 }
 
 record::Contacts ContactLogs::read(size_t tables_given) const {
   record::Contacts contacts = earlier_;
-  contacts.is_partial = added_ != tables_given;
+  contacts.is_partial = !has_all(tables_given);
   for (const auto& [rank, log] : logs_) add_log_to(contacts, log);
   return contacts;
 }

@@ -10,8 +10,9 @@ class ContactLogs {
  public:
   explicit ContactLogs(Time now) : began_at_(now) {}
 
-  // It is empty if no descriptor was free. A rank's next log comes only after it has ceased to write its last.
-  void add(Rank rank, const Fd& file, Time now);
+  // Returns whether it can be used. A rank's next log comes only after it has ceased to write its last.
+  bool add(Rank rank, const Fd& file, Time now);
+  bool has_all(size_t tables_given) const { return added_ == tables_given; }
   // Once every rank has gone. Each that was given a table of ranks may have talked to the others.
   record::Contacts read(size_t tables_given) const;
 

@@ -173,9 +173,12 @@ bool WorldPart::has_processes() const {
 
 RunTimes::Ranks WorldPart::state_of_ranks() const {
   const bool are_whole = ranks_.processes().size() + run_->ended_well == run_->start.ranks.size();
+  // Survivors count on each rank's own lease, which only its log shows.
+  const bool show_leases = run_->start.ranks.size() == size_t(run_->start.world.ranks) ||
+                           run_->contacts.has_all(run_->admission.tables_given());
   return {.are_running = is_running(),
           .are_calm = run_->fault_finder.is_calm(),
-          .are_watched = is_watched() && !run_->fault_finder.has_any_resigned(),
+          .are_watched = is_watched() && show_leases && !run_->fault_finder.has_any_resigned(),
           .have_finalized = run_->has_finalized && are_whole,
           .hear_of_cut = host_.options.tasks > 0 && run_->admission.page().cut_off != 0};
 }
@@ -404,7 +407,8 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       run_->times.note_going_on(rank, now);
       return;
     case Report::Kind::kContactLog:
-      return run_->contacts.add(rank, attachment, now);
+      if (run_->contacts.add(rank, attachment, now)) host_.processes.children.show_log(process, attachment);
+      return;
     case Report::Kind::kCongested:
       run_->times.note_congested(now);
       return;
@@ -472,7 +476,6 @@ void WorldPart::on_store_request(const RankProcess& process, Fd socket) {
 void WorldPart::on_endpoint(RankProcess& process, const Fd& pidfd) {
   if (pidfd) host_.processes.children.add_member(process, pidfd);
   if (!run_->start.can_restart) return;
-  if (host_.options.hosts > 1) host_.processes.children.show_reports(process);
   if (process.begins_second_job())
     return process.refuse(Error(HALYARD_LAUNCH_FAILED,
                                 "with --restarts a process cannot call halyard_init again after halyard_finalize; keep "
