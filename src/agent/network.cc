@@ -1,9 +1,8 @@
 #include "agent/network.h"
 
+#include <fmt/format.h>
 #include <sys/resource.h>
 #include <xxhash.h>
-
-#include <cstdio>
 
 #include "agent/fair_lock.h"
 #include "agent/thresholds.h"
@@ -293,11 +292,10 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
 void Network::warn_of_damage(const Connection& connection) {
   const HostIndex host = connection.endpoint().host;
   if (setup_.settings.impairment.corrupt > 0 || !warned_of_damage_.insert(host).second) return;
-  std::fprintf(
-      stderr,
-      "halyard: warning: the network between host %u (rank %d) and host %u (rank %d) keeps damaging data, which is "
-      "sent again; check their network cards, cables and switches\n",
-      setup_.listeners.endpoint.host, setup_.self.rank, host, connection.peer().rank);
+  warnings_.give(
+      fmt::format("the network between host {} (rank {}) and host {} (rank {}) keeps damaging data, which is "
+                  "sent again; check their network cards, cables and switches",
+                  setup_.listeners.endpoint.host, setup_.self.rank, host, connection.peer().rank));
 }
 
 Connection::ConnectResult Network::start_connect(const Connection& connection, uint16_t ordinal) {

@@ -10,6 +10,7 @@
 #include "agent/connection.h"
 #include "agent/membership_view.h"
 #include "agent/sparse_array.h"
+#include "agent/warnings.h"
 #include "membership/view.h"
 #include "memory/guard_table.h"
 #include "path/connection_manager.h"
@@ -154,6 +155,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   std::set<Rank> attaching_;
   std::map<HostIndex, Connection::LargePackets> large_packets_;
   std::set<HostIndex> warned_of_damage_;
+  Warnings warnings_;
   Time due_ = kNever;    // no active connection is due sooner
   Time due_found_at_{};  // when that was last exact
   Time review_at_ = kNever;

@@ -1,7 +1,5 @@
 #include "agent/routes.h"
 
-#include <cstdio>
-
 #include "agent/thresholds.h"
 #include "membership/thresholds.h"
 
@@ -222,11 +220,11 @@ void Routes::fall_back_to_frames(Rank rank, const std::string& cause) {
   routes_[rank].direct = false;
   routes_[rank].unmappable = true;
   if (!std::exchange(warned_of_address_space_, true))
-    std::fprintf(stderr,
-                 "halyard: warning: rank %d has no address space for the heap of rank %d, and reaches it more slowly, "
-                 "through a socket; lower HALYARD_HEAP_SIZE (%zu MiB) or HALYARD_ARENA_SIZE (%zu MiB): %s\n",
-                 core_.self.rank, rank, core_.segment.region(Address::kHeap).size() / kMiB,
-                 core_.segment.region(Address::kArena).size() / kMiB, cause.c_str());
+    warnings_.give(
+        fmt::format("rank {} has no address space for the heap of rank {}, and reaches it more slowly, "
+                    "through a socket; lower HALYARD_HEAP_SIZE ({} MiB) or HALYARD_ARENA_SIZE ({} MiB): {}",
+                    core_.self.rank, rank, core_.segment.region(Address::kHeap).size() / kMiB,
+                    core_.segment.region(Address::kArena).size() / kMiB, cause));
 }
 
 LocalPeer* Routes::unmap(Progress::Locked& /*locked*/, Rank rank) {

@@ -10,6 +10,7 @@
 
 #include "agent/completion.h"
 #include "agent/sparse_array.h"
+#include "agent/warnings.h"
 
 namespace halyard {
 
@@ -105,6 +106,7 @@ class Routes {
   std::map<Rank, int> holders_;  // likewise; zero for a rank that has been dropped, and not yet released
   std::atomic<bool> has_given_pointers_{false};
   bool warned_of_address_space_ = false;
+  Warnings warnings_;
   SparseArray<Route> routes_;  // by rank
   // None is freed before the agent ends, since a thread may have chosen a peer just before it failed.
   std::vector<std::unique_ptr<LocalPeer>> local_peers_;

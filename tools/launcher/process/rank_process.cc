@@ -156,6 +156,7 @@ void RankProcess::welcome(const Welcome& welcome, const Fd& table, const Fd& pag
   if (rejoin_ == Rejoin::kEntering) rejoin_ = Rejoin::kPromised;
   finalized_pid_ = 0;
   keeps_checkpoints_ = false;
+  if (is_in_long_stop_) stop_.set(0s, [this] { listener_.on_long_stop(*this); });  // only now do others wait for it
 }
 
 void RankProcess::refuse(const Error& error) {
@@ -232,8 +233,15 @@ void RankProcess::member_exited() {
 // has been continued.
 void RankProcess::time_stop(Duration limit) {
   short_stop_until_ = now() + limit;
+  is_in_long_stop_ = false;
   if (limit == 0s) return stop_.cancel();
-  stop_.set(limit, [this] { stop_.set(kVerdictHeadStart, [this] { listener_.on_long_stop(*this); }); });
+  stop_.set(limit, [this] {
+    const bool is_in_init = stage_ == Stage::kWaiting || stage_ == Stage::kWelcomed;
+    stop_.set(is_in_init ? kVerdictHeadStartInInit : kVerdictHeadStart, [this] {
+      is_in_long_stop_ = true;
+      listener_.on_long_stop(*this);
+    });
+  });
 }
 
 void RankProcess::time_stops_until_joined(Duration limit) {

@@ -86,7 +86,7 @@ class RankProcess {
   // Once its member has finalized, it may stay stopped for so much longer.
   void excuse_stops_after_finalize(Duration more) { stop_excused_ = more; }
   Duration longest_stop(Duration usual) const {
-    return usual != 0s && member_has_finalized() ? usual + stop_excused_ : usual;
+    return usual != 0s && stage_ == Stage::kOutside && member_has_finalized() ? usual + stop_excused_ : usual;
   }
   // The kernel tells only a wrapper of its member's stops, so they are polled for, until a failure detector takes over.
   void time_stops_until_joined(Duration limit);
@@ -171,6 +171,7 @@ class RankProcess {
   Timer member_poller_{loop_};
   Time deadline_ = kNever;
   Duration stop_excused_{};
+  bool is_in_long_stop_ = false;
   Time short_stop_until_ = kLongAgo;
   Time killed_at_ = kNever;
   bool expects_sigterm_ = false;

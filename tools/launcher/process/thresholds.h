@@ -18,6 +18,7 @@ constexpr Duration kMoreTimeToReportError = 1s;
 // How long after the failure timeout the launcher itself declares a stopped rank failed. A verdict normally comes
 // first.
 constexpr Duration kVerdictHeadStart = 1500ms;
+constexpr Duration kVerdictHeadStartInInit = 400ms;  // nobody observes a rank that has never been heard
 // The interval between checks of whether a rank that is joining has been stopped inside its wrapper.
 constexpr Duration kStopCheck = 250ms;
 // The same for whether the processes that a signalled wrapper has left are still running.
