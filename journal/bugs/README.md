@@ -130,6 +130,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A cut-off rank that resigns runs on beside its successor](resigned-rank-outlives-a-cut.md)
 - [A cut-off rank that sent no bad news was never stopped](exec-behind-a-cut-is-never-stopped.md)
 - [Two hosts that were cut apart ended with their relay](draining-the-relay-ends-the-job.md)
+- [A warning stopped the rank's network](warning-stops-the-network.md)
+- [A rank that was stopped inside `halyard_init` was reported late](stop-inside-init-is-reported-late.md)
 - [A job's own beacon changes its declared input](beacon-changes-a-declared-input.md)
 - [The new code for files spun in `halyard_finalize`, and aborted when memory was short](finalize-spins-after-a-mismatch.md)
 - [A script that ended with `exec` sometimes waited for a minute, and failed](exec-after-a-wrapped-program.md)
