@@ -242,6 +242,7 @@ describe the old one, which commit d20d084 has.
 | [plain-frames-apart](trials/plain-frames-apart.patch) | [against-the-release](against-the-release.md#the-two-that-fell) | No: it is for later code |
 | [half-may-be-sick](trials/half-may-be-sick.patch) | [a sick holder](bugs/sick-holder-fails-every-save.md) | No: it is for later code |
 | [save-at-a-loops-end](trials/save-at-a-loops-end.patch) | [moves that cost work](bugs/moves-that-cost-work.md) | No: it is for later code |
+| [refuse-the-stack](trials/refuse-the-stack.patch) | [Fortran's copies](bugs/fortran-unseen-addresses.md#both-refusals-built) | No: it is for later code |
 | [unseen-claims-stand](trials/unseen-claims-stand.patch) | [a second job](bugs/second-job-that-sees-no-lock.md) | No: it is for later code |
 | [ring-that-copies](trials/ring-that-copies.patch) | [slow-calls](slow-calls.md) | Yes |
 | [solver-timing](trials/solver-timing.patch), [stencil-variants](trials/stencil-variants.patch) | [seismic-kernel](seismic-kernel.md) | Yes |

@@ -76,6 +76,19 @@ static size_t refuse_count(const char* reason) {
   return REFUSED_COUNT;
 }
 
+// NULL if the `caller` is known to set the span of a class(*) array.
+static const char* doubt_about_compiler(const void* caller) {
+  const int version = newest_gcc_around(caller);
+  if (version == 0)
+    return "this program's file does not name its compilers, and this module would misread the arrays of a derived "
+           "type of gfortran 15 or later; keep the file readable and its .comment section, or pass each element alone";
+  if (version >= FIRST_WITH_NO_SPAN)
+    return "this program has code from GCC 15 or later, whose arrays of a derived type an older gfortran's module "
+           "would misread; build the module and the program with one gfortran, as "
+           "share/halyard/fortran/CMakeLists.txt says";
+  return NULL;
+}
+
 size_t view_as_bytes(void* const* variable, int rank, size_t count, const void* caller, CFI_cdesc_t* view) {
   const GfortranDescriptor* array = rank > 0 ? (const void*)variable : NULL;
   const DynamicType* dynamic = array ? (const void*)&array->dim[rank] : (const void*)&variable[1];
@@ -95,10 +108,8 @@ size_t view_as_bytes(void* const* variable, int rank, size_t count, const void* 
     view->dim[i + 1].sm = array->dim[i].stride * (CFI_index_t)element_bytes;
   }
   if (dynamic->type && dynamic->type->finalize) return refuse_count(MORE_THAN_ITS_BYTES);
-  if (array && count != 0 && array->type == DERIVED_TYPE && newest_gcc_around(caller) >= FIRST_WITH_NO_SPAN)
-    return refuse_count(
-        "this program has code from GCC 15 or later, whose arrays of a derived type an older gfortran's module would "
-        "misread; build the module and the program with one gfortran, as share/halyard/fortran/CMakeLists.txt says");
+  const char* const doubt = array && count != 0 && array->type == DERIVED_TYPE ? doubt_about_compiler(caller) : NULL;
+  if (doubt) return refuse_count(doubt);
   if (array && count != 0 && (array->span > element_bytes || array->element_bytes != element_bytes))
     return refuse_count(
         "gfortran may misplace a part of each element, such as cells%inner, or a polymorphic array; copy the part to "

@@ -24,3 +24,6 @@ The second exchanges all its fields at each step, as many programs do. The two m
 So it is with more levels, or a new array at each step, for as long as the program keeps the bound one. If C or Fortran frees that, the exchange uses freed memory, which the library cannot tell from any other.
 
 **Tests.** `python.ExchangedArrays`.
+
+**Nor can an array that never changes be refused.** A program that replaces its array at each step leaves the bound one constant. But so does a right one with a model among the fields that it exchanges, a benchmark, or a wave that has not yet been fired.
+Each makes the same calls on the same bytes. In Fortran the replaced array is freed, and [that is refused](fortran-freed-arrays.md). `known_bug.checkpoint.NewArrayIsNotExchanged` shows the rest.

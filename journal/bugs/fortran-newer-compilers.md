@@ -30,7 +30,9 @@ gfortran 16 reads the module file of gfortran 12, such as the archive's, without
 **Fix.** No descriptor says which compiler made it, but the caller's file names its compilers in `.comment`. The `class(*)` forms refuse such an array if that has GCC 15 or later. It is read once for each thread and file.
 `fortran.newer_compiler` plants that mark, and failed without the fix. The allgather was run by hand with gfortran 16.2, and is refused.
 
-**Cost.** A right program is refused too, if GCC 15 compiled its C and an older gfortran its Fortran, and it gives such an array. A file that has been stripped of `.comment`, or cannot be read, is not checked.
+**Cost.** A right program is refused too, if GCC 15 compiled its C and an older gfortran its Fortran, and it gives such an array.
+So is one whose file has been stripped of `.comment`, or cannot be read. That passed unchecked at first, as a model that read this page pointed out, and `fortran.unknown_compiler` shows it. Passing each element alone gets through either refusal.
+Code that was compiled with `-fno-ident` is still unseen, if the start files name an older GCC.
 
 **Weighed.** Trusting a file that also names the module's compiler: the C library's start files name the system's GCC, which is the likeliest to have built the module. Trusting a span that equals the element's size: an earlier call may have left just that on the stack.
 
@@ -45,3 +47,4 @@ For a `type(*)` dummy, gfortran 16.2 makes the very same assembly whether the co
 | A `volatile` form of assumed size, which no pointer array or section may match, beside the `type(*)` one | It needs overlapping generics, and a pointer that is itself a component would still match |
 | An elemental form, which is given each element's right address and type | It is never called for an empty array, so a collective call would hang, and it cannot have `stat` |
 | A search of the bytes for descriptors | It [refused right programs](fortran-old-descriptor.md) |
+| One element as a further argument, which a `class(*)` scalar could check | Every released call would have to change, and an empty array has none. The count does as much already: gfortran 16.2 [refuses `c_sizeof`](fortran-unseen-addresses.md#both-refusals-built) of such an array, and the manual asks for that. |

@@ -22,3 +22,15 @@ After `v => cells%v`, or inside `associate (v => cells%v)`, a broadcast of `v(2:
 those, but a put cannot have [forms that overlap](fortran-allocatable-component.md). All of them work as fields, through a pointer. A put also refuses a string that is a constant or an expression again, since gfortran misdescribes it.
 
 **Tests.** `fortran.sent_types`, and `fortran.random.1` and `.2`, which now rename half of their arguments. `fortran.random.3` gives every call a renamed `z%re` or `z%im`, which does compile. The expected failures for the compiler's own faults have been [removed](../removed-tests.md).
+
+## Looked at again
+
+These are the descriptors that gfortran 12.2 passes at `-O2`, where `v => cells%v` was set in another procedure, and a cell is two reals:
+
+| Argument | Address, from `cells` | Element, span, stride and bounds |
+|---|--:|---|
+| `v(2:3)`, which should be at 24 | 16 | 8, 16, 1, 1 to 2 |
+| A right pointer to `cells(2:3)%p` | 16 | 8, 16, 1, 1 to 2 |
+
+They are equal in every byte, so a refusal of the first is one of the second, which is the manual's own cure. A section `s(2:3)` of strings of deferred length arrives as a right `s(1:2)`, and a polymorphic array's component as a plain copy.
+`known_bug.fortran.SectionOfAPointer` shows the first again.

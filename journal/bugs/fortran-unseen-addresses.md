@@ -53,3 +53,15 @@ beside the program's allocatables. Its descriptor was that of a whole array. It 
 
 Two more refusals were weighed, and not built. An address below the stack pointer is surely dead, but neither kind of copy lies there. A word that points into mapped memory may be a pointer component, but so may a right program's seed or checksum.
 A type with pointers can now be saved by `halyard_checkpoint_add_functions`.
+
+## Both refusals, built
+
+They were tried later, with gfortran 12.2. Each catches its mistake, and each was dropped because it refuses programs that follow the manual.
+
+| Refusal | Right programs that it refused |
+|---|---|
+| [Any array on the stack](../trials/refuse-the-stack.patch), with `save` as the way through | Five of this project's own: `fortran.types`, `.grid`, `.arguments`, `.kept_types` and `.fields`. Even a main program's `real(8), target :: u(100)` lies there. Sparing the direct caller's frame would miss the mistake wherever the procedure is inlined. |
+| An aligned word above 2^46 that points into mapped memory | An allocatable array of a `bind(c)` type with a part not yet set, in 100 runs of 100, since the allocator's own pointers lie there. A local one too, in 50 of 50 at one of two levels of optimization. |
+
+Nor can the module take only `bind(c)` types: such a type, a plain one and one with a pointer give the same assembly. But the compiler can. It refuses `c_sizeof` of any other type, in versions 12.2 and 16.2.
+So a program that counts as the manual says cannot make this mistake, or [that with an allocatable component](fortran-newer-compilers.md#what-has-no-fix). One that counts with `sizeof` vouches for its type. `fortran.Compiling` holds that.

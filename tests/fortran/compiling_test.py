@@ -42,6 +42,12 @@ class Compiling(unittest.TestCase):
         self.assertTrue(compiles("call halyard_grid_block(grid, block, stat=ierr)"))
         self.assertFalse(compiles("call halyard_grid_block(grid, block, ierr)"))
 
+    def test_the_manuals_count_is_refused_for_a_type_that_holds_addresses(self):
+        for variable in "state", "states":
+            call = "block\nuse iso_c_binding\ncall halyard_broadcast_bytes(HALYARD_WORLD, {0}, {1}({0}), 0)\nend block"
+            self.assertTrue(compiles(call.format(variable, "sizeof")))
+            self.assertFalse(compiles(call.format(variable, "c_sizeof")))
+
     def test_other_optional_integers_may_be_given_by_position(self):
         for call in ["halyard_grid_block(grid, block, 1, ierr)", "halyard_grid_block(grid, block, 1, stat=ierr)",
                      "halyard_grid_add_field(grid, u, 1, 'u', HALYARD_FILL_CORNERS)",

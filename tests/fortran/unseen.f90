@@ -25,6 +25,8 @@ program unseen
     call halyard_checkpoint_add_bytes(checkpoint, 'p', held, sizeof(held), stat)
   case ('AbsentAllocatable')
     call add_field()
+  case ('SectionOfAPointer')
+    call gather_second(cells)
   case default
     call halyard_checkpoint_add_bytes(checkpoint, 'p', cells, sizeof(cells))
     stat = HALYARD_OK
@@ -44,6 +46,21 @@ contains
     integer, target :: field(4)
     type(halyard_grid) :: no_grid
     call halyard_grid_add_field(no_grid, field, 0, lower_bounds=bounds, stat=stat)
+  end subroutine
+
+  subroutine gather_second(array)
+    type(cell), intent(in), target :: array(:)
+    integer, pointer :: part(:)
+    part => array%p
+    call gather_section(part)
+  end subroutine
+
+  subroutine gather_section(part)
+    integer, pointer, intent(in) :: part(:)
+    integer :: gathered(1)
+    call halyard_allgather(HALYARD_WORLD, part(2:2), gathered, stat)
+    if (stat == HALYARD_OK .and. gathered(1) /= part(2)) error stop 'the call has moved other elements'
+    stat = HALYARD_BAD_ARRAY
   end subroutine
 
   subroutine add(array)
