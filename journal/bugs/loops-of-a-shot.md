@@ -24,7 +24,11 @@ The first version knew a comprehension by its code's name. Python 3.12 inlines t
 
 **Cost.** A wrapped loop is repeated whole. One small allgather for each loop that gets an object.
 
+## One loop inside another
+
+That was refused if the loop had an object, since each call of `steps` ended the loop before. A `for` statement drops its iterator however it is left, so `Shots` knows when it is still in the body.
+A loop there has no object and takes no turn, and is repeated with the outer step. `python.WrappedSteps` shows it. The members of a group must then all wrap the outer loop, or none.
+
 ## Limits
 
-One loop inside another is refused only if it has an object, and the message does not say why.
 After such a restart the short loop draws a needless note, that a step was saved under another name.

@@ -20,8 +20,10 @@ The watch had been deleted because it missed some endings. Now it only adds to t
 Before 3.12, `sys.exit(main())` looked `sys.exit` up before `main` had started the watch. Wrapping it in every program was tried, but `python.RareEndings` demands that one with no need of it is left alone.
 So it is wrapped at the import if the main module has such a statement. `python.ExitLookedUpEarly` shows it. That search first compared bytes with a string (`import-fails-under-python-bb`).
 
-**What is left** is [a stated limit](../../docs/known-issues.md#the-job-hangs): a subclass with its own `code`, and before 3.12 a `sys.exit` that was looked up before the package was imported. Python runs none of the package's code for either.
-`known_bug.python.ExitWithItsOwnCode` and `.ExitFromBeforeTheImport` show them.
+**What is left** is [a stated limit](../../docs/known-issues.md#the-job-hangs): before 3.12, a `sys.exit` that was looked up before the package was imported. Python runs none of the package's code for it.
+`known_bug.python.ExitFromBeforeTheImport` shows it.
+
+**A subclass with its own `code`** hid the watch too. Each subclass now gets a `__getattribute__` that notes it, as the watch starts or as the class is made. That covers a value, a property and an object's own attribute. `python.ExitWithItsOwnCode` shows it.
 
 **Tests.** `python.FailingThreads`, `.ExitBesideAThread` and `.FailingBesideMpi`. A test in `python.Starting` had expected `Mismatch` after `sys.exit(3)`, which was the bug. It now expects that after `sys.exit()`, and a twin expects `PeerFailed` after `sys.exit(3)`.
 

@@ -18,4 +18,5 @@ After its first 100 ms it now gives a turn every millisecond, and that whole tes
 **Cost.** In a program that runs MPI, that thread wakes every 10 ms while it waits, and every millisecond in `halyard_init`. MPI may meet a peer's death there, and abort the rank before Halyard has reported it.
 
 **What is left.** MPI does not say whether a turn has moved anything, so the rate is fixed. By estimate, several gigabytes still outlast `halyard_init`, and a tenth of that a group's creation.
-Under `MPI_THREAD_SERIALIZED` another thread may be inside MPI, so no call is allowed: `known_bug.python.SerializedMpi`. Nor is one made to an MPI that is linked statically, or has neither Open MPI's nor MPICH's interface.
+Under `MPI_THREAD_SERIALIZED` another thread may be inside MPI, so no call is allowed: `known_bug.python.SerializedMpi`.
+A call would be safe in a process with one thread. But after `MPI_Init_thread` a C program has two under Debian 12's MPICH, and three under its Open MPI, and nothing says whose they are. Nor is one made to an MPI that is linked statically, or has neither Open MPI's nor MPICH's interface.

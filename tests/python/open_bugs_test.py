@@ -67,8 +67,13 @@ class Exit(unittest.TestCase):
 
 
 class ExitWithItsOwnCode(Exit):
+    """This one has been fixed."""
+
     def test_ends_a_threads_wait(self) -> None:
-        self.assert_ends_a_threads_wait("raise Leaving(main())")
+        self.assert_ends_a_threads_wait("raise Leaving(main())", HANG_SECONDS)
+
+    def test_so_does_a_class_that_is_made_later(self) -> None:
+        self.assert_ends_a_threads_wait("main(); raise type('Later', (SystemExit,), {'code': property(lambda self: 3)})", HANG_SECONDS)
 
 
 class ExitFromBeforeTheImport(Exit):

@@ -213,6 +213,26 @@ class WrappedSteps(Running):
                 self.assertEqual(total, right)
                 self.assertIn("will repeat this loop from step 0", errors)
 
+    def test_a_loop_inside_another_is_repeated_with_that_ones_step(self) -> None:
+        run = self.job(1, """
+            halyard.init(resilient=True)
+            shots = halyard.Shots(1, interval_steps=1000)
+            def shot(number):
+                u, part, first = np.zeros(1), np.ones(1), None
+                for step in shots.steps(6, {"u": u}, interval_steps=1):
+                    first = step if first is None else first
+                    for inner in shots.steps(3, {"part": part}, empty=True, interval_steps=1):
+                        if (halyard.incarnation(), step, inner) == (0, 4, 2):
+                            shots._loops[0].wait(), os.kill(os.getpid(), 9)
+                        part += step
+                    u += part
+                for step in shots.steps(2, {"u": u}, interval_steps=1):
+                    u *= 2
+                return first, u[0], len(shots._loops)
+            print(*shots.run(lambda: shots.sum(shot)))
+            """, "--restarts", 1)
+        self.assertEqual(run.stdout, "4 180.0 2\n")
+
     def test_a_for_statement_draws_no_warning(self) -> None:
         total, errors = self.restarted("steps")
         self.assertEqual(total, "15.0")

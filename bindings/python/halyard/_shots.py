@@ -86,6 +86,7 @@ class Shots:
         self._number = 0  # of the latest shot
         self._turn = -1  # of its latest loop, among those with no object too, since a restart may give them one
         self._begun_turn = -1  # of the latest that the program has entered
+        self._is_in_loop = False  # the program is in the body of that one
         self._loops: list[Checkpoint] | None = None  # that `steps` has made for the shot under way
         options.setdefault("name", "shots")
         hosts = [_job.host_of(rank) for rank in range(world.size)]  # on others, a shot's loop may have other blocks
@@ -154,16 +155,20 @@ class Shots:
         After a failure it restores the ``state``, and begins at a later step, if the shot was long enough to be worth a
         save. Inside anything but a ``for`` statement, such as ``enumerate``, it always begins at 0.
         The ``state`` and the ``options`` are as for a :class:`Checkpoint`. A shot may have several such loops in turn.
+        One inside another saves nothing, and is repeated with the outer one's step.
         The entries that ``empty`` names, or with True all, are filled with zeros before step 0.
         """
         if self._loops is None:
             raise ValueError("only a shot may call steps; give this loop to sum")
         if self._begun_turn != self._turn:
             raise ValueError("a shot's loops must run in turn, and the one before has not begun; give one loop all the state")
-        self._end_loop()
-        self._turn += 1
         entries = vars(state) if isinstance(state, SimpleNamespace) else state
         cleared = list(entries) if empty is True else [empty] if isinstance(empty, str) else list(empty or ())
+        if self._is_in_loop:
+            _clear({name: entries[name] for name in cleared})
+            return range(count)
+        self._end_loop()
+        self._turn += 1
         loops, turn = self._loops, self._turn
 
         def begin(may_skip: bool) -> Iterator[int]:
@@ -171,18 +176,25 @@ class Shots:
                 raise ValueError("the steps of a shot can be looped over only once, and in that shot; call steps again")
             self._begun_turn = turn
             if not self._has_object(count, bool(options), may_skip):
-                for _, array in named_arrays({name: entries[name] for name in cleared}):
-                    array[...] = np.zeros((), array.dtype)
-                return _timed_steps(count)
+                _clear({name: entries[name] for name in cleared})
+                return self._noting_body(_timed_steps(count), may_skip)
             options["name"] = f"{options.get('name') or 'shot'}-{self._number}-loop-{turn}"
             options.setdefault("start_again_if_lost", True)
             loops.append(Checkpoint(state, group=self.group, **options))
             loops[-1].mark_repeatable()
             for name in cleared:
                 loops[-1].mark_empty(name)
-            return self._noting_errors(loops[-1]._steps(count))
+            return self._noting_body(self._noting_errors(loops[-1]._steps(count)), may_skip)
 
         return Steps(begin)
+
+    def _noting_body(self, steps: Iterator[int], is_for_statement: bool) -> Iterator[int]:
+        """A ``for`` statement drops its iterator however it is left. Anything else may keep one that it has done with."""
+        self._is_in_loop = is_for_statement
+        try:
+            yield from steps
+        finally:
+            self._is_in_loop &= not is_for_statement
 
     def _noting_errors(self, steps: Iterator[int]) -> Iterator[int]:
         """A shot may catch every exception, but one from its loop's own object leaves it with no result."""
@@ -231,6 +243,7 @@ class Shots:
     def _do(self, shot: Callable[..., Any], number: int, arguments: tuple[ArrayLike, ...]) -> Any:
         earlier, _job.is_between_shots, self._loops = set(_job.open_checkpoints), False, []
         self._number, self._turn, self._begun_turn, self._loop_error = number, -1, -1, None
+        self._is_in_loop = False
         _job.sum_of_shot = hashlib.sha256(self._identity + self._digests[-1] + self._marks.identity()).hexdigest()[:16]
         try:
             with span(f"shot {number}"):
@@ -274,6 +287,11 @@ class Shots:
             self._marks.restore(marks[0])
         if (count, width) != (self._count, self._width):
             raise Mismatch(f"the checkpoint is of {count} shots with {width} ranks each; give those, or start afresh")
+
+
+def _clear(entries: Entries) -> None:
+    for _, array in named_arrays(entries):
+        array[...] = np.zeros((), array.dtype)
 
 
 def _timed_steps(count: int) -> Iterator[int]:

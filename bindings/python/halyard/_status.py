@@ -6,6 +6,7 @@ when nothing has caught the exception. An exit that this misses is taken for a g
 """
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import functools
 import gc
@@ -37,12 +38,34 @@ def has_uncaught_exception() -> bool:
     return traceback is not None and traceback.tb_frame.f_back is None and not is_at_a_prompt
 
 
-def _read_code(leaving: SystemExit) -> Any:
+def _note_code(code: Any) -> Any:
+    """Only Python itself reads it with no caller beneath the function that has called this."""
     global _exit_status
-    code = _CODE.__get__(leaving)
-    if sys._getframe().f_back is None and threading.current_thread() is threading.main_thread():
+    if sys._getframe(1).f_back is None and threading.current_thread() is threading.main_thread():
         _exit_status = 0 if code is None else code & 255 if isinstance(code, int) else 1
     return code
+
+
+def _read_code(leaving: SystemExit) -> Any:
+    return _note_code(_CODE.__get__(leaving))
+
+
+def _watch_subclass(kind: Any) -> None:
+    """It may have a `code` of its own, as a value, a property or an attribute of each object."""
+    def read(leaving: SystemExit, name: str) -> Any:
+        value = inherited(leaving, name)
+        return _note_code(value) if name == "code" else value
+
+    inherited = kind.__getattribute__
+    with contextlib.suppress(TypeError):  # a class that is written in C cannot be changed
+        kind.__getattribute__ = read
+    for subclass in kind.__subclasses__():
+        _watch_subclass(subclass)
+
+
+def _on_new_subclass(kind: Any, **options: Any) -> None:
+    super(SystemExit, kind).__init_subclass__(**options)
+    _watch_subclass(kind)
 
 
 def _exit_with_an_object(exit: Any, *status: object) -> None:
@@ -55,8 +78,11 @@ def _exit_with_an_object(exit: Any, *status: object) -> None:
 
 @functools.cache
 def _watch_exits() -> None:
-    gc.get_referents(vars(SystemExit))[0]["code"] = property(_read_code, _CODE.__set__, _CODE.__delete__)
+    gc.get_referents(vars(SystemExit))[0].update(code=property(_read_code, _CODE.__set__, _CODE.__delete__),
+                                                 __init_subclass__=classmethod(_on_new_subclass))
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(SystemExit))
+    for subclass in SystemExit.__subclasses__():
+        _watch_subclass(subclass)
     _wrap_exit()
 
 
