@@ -36,6 +36,7 @@ struct Model {
   float fastest = 0;
   uint64_t digest = 0;  // of the speeds, so that ranks can compare the files that they have read
   MapFrame frame;
+  double top = 0;  // the depth of its first cells below elevation 0, in metres
   // Fills `speeds` from `top` down. A rank asks only for its own cells, so none has to hold the whole model.
   std::function<void(Point top, std::span<float> speeds)> read;
 

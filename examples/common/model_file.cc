@@ -37,6 +37,9 @@ Metres choose_spacing(const ModelOptions& options, const StoredModel& stored, st
     warnings.push_back(fmt::format("{} does not say how far apart its columns are, so {:g} m is assumed; use --spacing",
                                    options.path, kDefaultSpacing));
   }
+  if (spacing[1] == 0 && stored.size[1] > 1 && stored.spacing[0] > 0 && options.spacing[0] == 0)
+    warnings.push_back(fmt::format("{} does not say how far apart its lines are, so {:g} m is assumed; use --spacing",
+                                   options.path, spacing[0]));
   if (spacing[2] == 0 && !is_raw(options))
     warnings.push_back(fmt::format("{} gives no sample interval, so {:g} m is assumed, as along x; use --depth-spacing",
                                    options.path, spacing[0]));
@@ -56,6 +59,7 @@ Model read_model(const ModelOptions& options, std::vector<std::string>& warnings
 
   Model model{.size = stored.size, .spacing = choose_spacing(options, stored, warnings), .slowest = INFINITY};
   model.frame = stored.frame;
+  model.top = stored.top;
   if (stored.size[1] == 1) model.size[1] = options.size[1];
   model.read = [stored, scale, unit, path = options.path](Point top, std::span<float> speeds) {
     const int x = top[0], y = top[1] % stored.size[1];

@@ -30,6 +30,7 @@ struct StoredModel {
   Metres spacing{};  // zero where the file does not say
   bool in_feet = false;
   bool is_level = true;  // the columns begin at one depth
+  double top = 0;        // that depth, in metres
   MapFrame frame;
   std::function<std::vector<float>(int x, int y)> column;
 };

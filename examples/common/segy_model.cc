@@ -60,6 +60,12 @@ bool has_level_top(const SegyFile& file) {
   return true;
 }
 
+double depth_of_top(const SegyFile& file) {
+  const double top = file.int16_field(0, SEGY_TR_DELAY_REC_TIME);
+  return (file.is_revision_0() ? top : file.scaled(0, top, SEGY_TR_SCALAR_TRACE_HEADER)) *
+         (file.is_in_feet() ? kMetresPerFoot : 1);
+}
+
 // How far a line of traces may bend, how much one step along it may differ from the mean, as rounded coordinates do,
 // and by how many steps those errors may add up.
 constexpr double kMostExtraLength = 0.02, kMostStepError = 0.5, kMostDrift = 1;
@@ -152,6 +158,7 @@ StoredModel open_segy_model(const ModelOptions& options) {
           .spacing = spacing,
           .in_feet = in_feet,
           .is_level = is_level,
+          .top = options.spacing[2] > 0 ? 0 : depth_of_top(file),
           .frame = find_frame(file, along_x.front(), along_x.back(), along_y.back(), options.spacing[0] > 0),
           .column = [=](int x, int y) { return file.trace(layout->trace_at(x, y)); }};
 }

@@ -82,15 +82,17 @@ void check_coordinates(const SegyFile& file, const std::vector<int>& traces) {
         traces[0] + 1));
 }
 
-// halyard-seismic counts from the model's first cell, wherever that is on the map.
+// It counts from the model's first cell, wherever that is on the map, and however deep.
+bool is_by_halyard_seismic(const SegyFile& file) { return file.text().find("BY HALYARD-SEISMIC") != std::string::npos; }
+
 MapFrame frame_of(const SegyFile& file, const Model& model, const std::vector<double>& origin) {
   if (!origin.empty()) return {.origin = {origin[0], origin[1]}};
-  return file.text().find("BY HALYARD-SEISMIC") == std::string::npos ? model.frame : MapFrame();
+  return is_by_halyard_seismic(file) ? MapFrame() : model.frame;
 }
 
-// The source's cell and the receiver's. The model's top is at elevation 0.
+// The source's cell and the receiver's. The model's first cells lie `top` below elevation 0.
 std::pair<Point, Point> ends_of(const SegyFile& file, int trace, const Survey& survey, const MapFrame& frame,
-                                const std::string& path) {
+                                double top, const std::string& path) {
   const auto length = [&](int byte) {
     return file.scaled(trace, file.int32_field(trace, byte), SEGY_TR_ELEV_SCALAR) *
            (file.is_in_feet() ? kMetresPerFoot : 1);
@@ -109,8 +111,8 @@ std::pair<Point, Point> ends_of(const SegyFile& file, int trace, const Survey& s
   if (survey.is_2d && frame.origin != Place() && aside > survey.model.size[2] * survey.model.spacing[2])
     file.refuse(
         fmt::format("the source of trace {} is {:g} m beside the 2-D model's line; see --origin", trace + 1, aside));
-  return {cell("source", source, length(SEGY_TR_SOURCE_DEPTH) - length(SEGY_TR_SOURCE_SURF_ELEV)),
-          cell("receiver", receiver, 0 - length(SEGY_TR_RECV_GROUP_ELEV))};
+  return {cell("source", source, length(SEGY_TR_SOURCE_DEPTH) - length(SEGY_TR_SOURCE_SURF_ELEV) - top),
+          cell("receiver", receiver, 0 - length(SEGY_TR_RECV_GROUP_ELEV) - top)};
 }
 
 }  // namespace
@@ -148,9 +150,10 @@ Gather TraceFiles::read(const Survey& survey, const Options& options, int shot) 
   check_coordinates(file, traces);
 
   const MapFrame frame = frame_of(file, survey.model, options.origin);
+  const double top = is_by_halyard_seismic(file) ? 0 : survey.model.top;
   Gather gather;
   for (const int trace : traces) {
-    std::tie(gather.source, gather.receivers.emplace_back()) = ends_of(file, trace, survey, frame, path);
+    std::tie(gather.source, gather.receivers.emplace_back()) = ends_of(file, trace, survey, frame, top, path);
     const std::vector<float> samples = file.trace(trace);
     if (!std::ranges::all_of(samples, [](float sample) { return std::isfinite(sample); }))
       file.refuse(fmt::format("trace {} has a sample that is not a finite number", trace + 1));

@@ -30,6 +30,7 @@ std::string describe_without_traces(const Survey& survey, const Options& options
     const Place on_map = survey.model.frame.to_map(place);
     text += fmt::format(" {:.6f} {:.6f}", on_map.real(), on_map.imag());
   }
+  if (survey.model.top != 0) text += fmt::format(" from {}", survey.model.top);
   return text;
 }
 

@@ -82,6 +82,7 @@ std::string encode_volume(const Model& model, const std::vector<float>& image) {
     const Place place = model.frame.to_map({x * model.spacing[0], y * model.spacing[1]});
     return SegyFields{{SEGY_TR_ENSEMBLE, trace + 1},
                       {SEGY_TR_TRACE_ID, 1},
+                      {SEGY_TR_DELAY_REC_TIME, std::lround(model.top)},
                       {SEGY_TR_SOURCE_GROUP_SCALAR, -units},
                       {SEGY_TR_CDP_X, std::lround(place.real() * units)},
                       {SEGY_TR_CDP_Y, std::lround(place.imag() * units)},
@@ -106,6 +107,8 @@ void check_results(const Options& options, const Survey& survey) {
   }
   if (!options.segy_file.empty() && (depth_interval(survey.model) == 0 || survey.model.size[2] > kMostIn16Bits))
     fail("SEG-Y cannot state {} depths that are {:g} m apart", survey.model.size[2], survey.model.spacing[2]);
+  if (!options.segy_file.empty() && std::abs(survey.model.top) > kMostIn16Bits)
+    fail("SEG-Y cannot state a first depth of {:g} m; check the model's bytes 109 and 215", survey.model.top);
   if (!options.segy_file.empty() && units_per_metre(survey.model) == 0)
     fail("SEG-Y cannot state the model's map coordinates; check their scalar (byte 71)");
 }

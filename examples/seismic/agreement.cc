@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "api/binding_calls.h"
+
 namespace seismic {
 namespace {
 
@@ -56,11 +58,11 @@ void check_same_as_before(uint64_t digest) {
   if (status != HALYARD_NO_CHECKPOINT) {
     must(status);
     if (first == digest) return;
-    uint32_t incarnation = 0;
+    bool is_from_earlier_job = false;
     int rank = 0;
-    must(halyard_incarnation(&incarnation));
+    must(halyard_private_checkpoint_is_from_earlier_job(checkpoint, &is_from_earlier_job));
     must(halyard_rank(&rank));
-    if (incarnation > 0) disagree("this start and an earlier one");
+    if (!is_from_earlier_job) disagree("this start and an earlier one");
     if (rank == 0)
       fmt::print(stderr,
                  "halyard-seismic: warning: the last job on these disks had another model, receivers or options, so "

@@ -90,7 +90,6 @@ These can hang or end a job, or cost time:
 - [Under Open MPI 5's `mpirun`, MPI cannot start after Halyard](pmix-greetings-and-libraries.md)
 - [What a PE becomes by `exec` cannot join a job, and its error is a crash](shmem-leaving-the-job.md)
 - [MPICH 4's abort of a lone rank before `halyard_init` restarts the job](lone-mpich-abort.md)
-- [An early crash ends the seismic example's next job on used disks](seismic-refuses-its-next-shot.md)
 - [Two needless refusals: a second `Shots`, and a recut of entries in another order](needless-refusals.md)
 
 ## Closed as limits
@@ -151,6 +150,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Inversions and `halyard-rtm` resumed wrongly, or not at all](inversions-fortran-and-examples.md)
 - [Fortran saved, restored or wrote an array that the program had freed](fortran-freed-arrays.md)
 - [With fortran.md's numbering, `checkpoint export` gave the field of the step before](fortran-manual-exports-the-level-before.md)
+- [`halyard-rtm` dropped a model's first depth](rtm-ignores-the-models-first-depth.md)
+- [The seismic example refused its next shot on used disks](seismic-refuses-its-next-shot.md)
 - [A Devito operator with a Function on a side strip never resumed](devito-function-on-a-subdomain-never-resumes.md)
 - [A killed launcher ended a job that had restarts left](dying-launcher-looks-like-an-own-error.md)
 - [`--tasks 0100` ran 64 tasks](leading-zeros.md)

@@ -8,7 +8,7 @@
 
 **Fix.** A job's first incarnation replaces a digest that differs, and says that it does not go on from the last job. The shots' own checkpoints have the digest in their description.
 
-**What stays.** If that incarnation fails before it has saved the digest, the restart is still refused, and the job must be started again. A program has no way to learn which job saved a checkpoint.
-`known_bug.seismic.EarlyCrashOnUsedDisks` shows it.
+**That missed** a job whose first incarnation fails before it has saved the digest: its restart was refused. The example now asks the library whether another job saved what it has restored.
+That is a private call, since no public one says so. To mark the old digest as stale before reading the model would only have narrowed the window.
 
-**Test.** `seismic.DifferingModels`. **Cost.** None.
+**Tests.** `seismic.DifferingModels` and `seismic.EarlyCrashOnUsedDisks`. **Cost.** None.

@@ -1,4 +1,4 @@
-/* What libhalyard exports for the Fortran module and the Python package alone. */
+/* What libhalyard exports for the Fortran module, the Python package and our own programs alone. */
 #pragma once
 
 #include <stdbool.h>
@@ -76,6 +76,8 @@ HALYARD_API halyard_status halyard_private_checkpoint_ignore_blocks(halyard_chec
 /* After a restore: a number that tells this job from any other, and whether HALYARD_SAME_WORK vouches for its work. */
 HALYARD_API halyard_status halyard_private_checkpoint_get_job(halyard_checkpoint checkpoint, uint64_t* job,
                                                               bool* is_same_work);
+/* Whether the latest restore gave what another job had saved. halyard-seismic asks. */
+HALYARD_API halyard_status halyard_private_checkpoint_is_from_earlier_job(halyard_checkpoint checkpoint, bool* answer);
 /* Times the steps of a loop that has no checkpoint object, from 0, for the tools. -1 ends the loop. */
 HALYARD_API halyard_status halyard_private_time_step(int64_t step);
 /* Says that the loop's body has been left, perhaps by an exception, so that later objects are not inside it. */

@@ -314,6 +314,10 @@ halyard_status halyard_private_checkpoint_get_job(halyard_checkpoint handle, uin
   });
 }
 
+halyard_status halyard_private_checkpoint_is_from_earlier_job(halyard_checkpoint checkpoint, bool* answer) {
+  return guarded([&] { *answer = object(checkpoint).checkpoint.is_from_earlier_job(); });
+}
+
 halyard_status halyard_checkpoint_restore(halyard_checkpoint checkpoint, uint64_t* step) {
   return guarded([&] {
     Checkpoint& restoring = outside_its_functions(process().object_for<CheckpointObject>(checkpoint)).checkpoint;

@@ -42,6 +42,7 @@ class Checkpoint {
   const Options& options() const { return options_; }
   uint64_t stored_object() const { return session_.stored().object; }
   bool is_same_work() const { return session_.stored().is_same_work; }
+  bool is_from_earlier_job() const { return is_from_earlier_job_; }
   bool is_from_format_3() const { return is_from_format_3_; }
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
@@ -135,8 +136,9 @@ class Checkpoint {
   bool may_never_save_ = false;
   bool has_reported_break_ = false;
   bool ignores_blocks_ = false;
-  bool is_from_format_3_ = false;   // by its latest restore
-  bool is_error_of_flush_ = false;  // `save_error_`
+  bool is_from_format_3_ = false;     // by its latest restore
+  bool is_from_earlier_job_ = false;  // likewise
+  bool is_error_of_flush_ = false;    // `save_error_`
 
   // From the first restore on.
   std::unique_ptr<Storage> storage_;

@@ -32,10 +32,10 @@ class Resumption {
                                       Agreement& agreement) const;
   // Once every member goes on, from that or afresh.
   void accept() const;
+  bool is_of_earlier_run(const Storage::Loaded& loaded, const Vote& found) const;
 
  private:
   std::optional<std::string> other_input(const archive::Provenance& saved, bool is_recut) const;
-  bool is_of_earlier_run(const Storage::Loaded& loaded, const Vote& found) const;
   void object_to_input(const Storage::Loaded& loaded, const Vote& found, const std::string& words) const;
   bool is_finished() const;
   void mark_at_end(JobId saver) const;

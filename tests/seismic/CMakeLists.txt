@@ -16,5 +16,4 @@ endif()
 halyard_python_tests(migration migration_test.py Reflectors OwnData BadInput Answers Kills Stacking Pools Tutorial)
 halyard_python_tests(migration odd_files_test.py OddHeaders SplitSurveys ReplacedFiles)
 set_tests_properties(migration.Reflectors migration.Tutorial PROPERTIES LABELS unsanitized) # they are mostly arithmetic
-halyard_known_bug(seismic.EarlyCrashOnUsedDisks SHOWS "have read different models" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/files_test.py
-                  TRIGGER EarlyCrashOnUsedDisks CONTROL EarlyCrashOnUsedDisks.control)
+halyard_python_tests(seismic files_test.py EarlyCrashOnUsedDisks)

@@ -371,8 +371,6 @@ class DifferingModels(WithModel):
 
 
 class EarlyCrashOnUsedDisks(WithModel):
-    """An open bug."""
-
     def test_restarts_a_job_with_another_model(self, offset: int = 1) -> None:
         """At the second job's first start each rank's model is a pipe. Rank 0 waits for its own, and rank 1 is killed."""
         crash_once = f"""pipe={self.folder}/pipe$HALYARD_RANK; if mkfifo $pipe 2>/dev/null; then
@@ -384,7 +382,7 @@ class EarlyCrashOnUsedDisks(WithModel):
                 self.assertEqual(job.finish(), 0, job)
                 self.assertEqual("restarting" in str(job), first == crash_once, job)
 
-    def control(self) -> None:
+    def test_or_with_the_same(self) -> None:
         self.test_restarts_a_job_with_another_model(offset=0)
 
 

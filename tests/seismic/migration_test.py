@@ -66,10 +66,10 @@ class WithSurvey(WithFolder):
         at = self.corner + along * self.direction
         return (71, "h", -100), (byte, "i", round(at.real * 100)), (byte + 4, "i", round(at.imag * 100))
 
-    def model(self) -> tuple[Any, ...]:
+    def model(self, top: int = 0) -> tuple[Any, ...]:
         path = self.folder / "model.sgy"
         path.write_bytes(header(3600, [(3217, "h", 10), (3221, "h", 40), (3225, "h", 5)], b"C 1 Domain: depth") + b"".join(
-            header(240, [(21, "i", x + 1), *self.place(181, 10 * x)]) + struct.pack(">40f", *[2000] * 40) for x in range(61)))
+            header(240, [(21, "i", x + 1), (109, "h", top), *self.place(181, 10 * x)]) + struct.pack(">40f", *[2000] * 40) for x in range(61)))
         return "--model", path
 
     def traces(self, name: str = "traces.sgy", sources: Sequence[int] = (200, 400), fields: Fields = (), interval: int = 4000,
@@ -126,6 +126,13 @@ class OwnData(WithSurvey):
         self.direction = -0.6 + 0.8j
         self.assertEqual(checksum(3, *self.model(), "--traces", self.traces("a.sgy", [200]), self.traces("b.sgy", [400]),
                                   "--crash", "0@1:backward:20", restarts=1), wanted)
+
+    def test_a_model_may_begin_above_the_datum(self) -> None:
+        checksum(1, *self.model(top=-50), "--traces", self.traces(), "--segy", self.folder / "image.sgy")
+        self.assertEqual(struct.unpack_from(">h", (self.folder / "image.sgy").read_bytes(), 3600 + 108), (-50,))
+        for column in read_image(self.folder / "image.sgy")[15:46]:
+            self.assertAlmostEqual(peak(column, 0, 39), 30, delta=1)
+        self.assert_refused("outside", *self.model(top=200), "--traces", self.traces())
 
     def test_silent_traces_draw_a_warning(self) -> None:
         with start(1, *self.model(), "--shots", 1, "--traces", self.traces(scale=0)) as job:
