@@ -90,7 +90,7 @@ class Reach:
 
     def _parts_of(self, name: str, value: Any, is_given: bool) -> Iterable[tuple[str, Any, bool]]:
         if isinstance(value, functools.partial):
-            bound = [*enumerate(value.args, 1), *sorted(value.keywords.items())]
+            bound: list[tuple[object, Any]] = [*enumerate(value.args, 1), *sorted(value.keywords.items())]
             return [(name, value.func, is_given), *((f"argument {key} of {name}", each, is_given) for key, each in bound)]
         if isinstance(value, MethodType):
             return [(name, value.__func__, is_given), (f"the object of {name}", value.__self__, False)]
@@ -146,7 +146,7 @@ class Reach:
         if str(module).partition(".")[0] in (self._package, "__main__"):
             return True
         path = getattr(sys.modules.get(str(module)), "__dict__", {}).get("__file__")
-        return bool(path) and not path.startswith(_LIBRARIES) and "-packages/" not in path
+        return isinstance(path, str) and not path.startswith(_LIBRARIES) and "-packages/" not in path
 
 
 def _unwrapped(attribute: Any, owner: Any) -> Any:
