@@ -1,5 +1,7 @@
 // A script's program may be killed before its halyard_init, and the script go on to the next. That one must not join
 // the other ranks' first. So the launcher hears of each wrapped program as soon as it loads the library.
+#include "api/loading.h"
+
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -30,6 +32,14 @@ bool is_bare_fork() {
   return space != std::string::npos && (std::strtoul(line.c_str() + space + 1, nullptr, 10) & kForkedWithoutExec) != 0;
 }
 
+void report_as_loader(const Report& report) {
+  if (const Fd control = loader == getpid() ? copy_of_control() : Fd()) send_packet(control, bytes_of(report));
+}
+
+void report_unloading(int status, void* /*nothing*/) {
+  report_as_loader({.kind = Report::Kind::kUnloaded, .exit_status = status & 255});
+}
+
 void report_loading(int /*count*/, char** /*arguments*/, char** variable) {
   constexpr std::string_view kName = "HALYARD_LAUNCHER_FD=";
   while (variable && *variable && !std::string_view(*variable).starts_with(kName)) ++variable;
@@ -39,16 +49,15 @@ void report_loading(int /*count*/, char** /*arguments*/, char** variable) {
   const Fd control = copy_of_control();
   if (const Fd pidfd = control && !is_bare_fork() ? pidfd_if_wrapped(control) : Fd())
     if (send_packet(control, bytes_of(Report{.kind = Report::Kind::kLoaded}), &pidfd)) loader = getpid();
+  if (loader != 0) on_exit(report_unloading, nullptr);
   errno = before;
 }
 
 // This library starts before getenv works, but the loader passes the environment to each entry of this table.
 [[gnu::used, gnu::section(".init_array")]] decltype(&report_loading) at_load = report_loading;
 
-[[gnu::destructor]] void report_unloading() {
-  if (const Fd control = loader == getpid() ? copy_of_control() : Fd())
-    send_packet(control, bytes_of(Report{.kind = Report::Kind::kUnloaded}));
-}
-
 }  // namespace
+
+void report_entering_init() { report_as_loader({.kind = Report::Kind::kEnteringInit}); }
+
 }  // namespace halyard

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "api/boundary.h"
+#include "api/loading.h"
 #include "base/mpi_progress.h"
 #include "base/start_up.h"
 #include "bootstrap/lone_mpi.h"
@@ -241,6 +242,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
     fail_if_forked();
     const std::lock_guard lock(lifetime);
     if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
+    report_entering_init();
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
     options_to_rejoin_with = options.will_rejoin != 0 ? std::optional(options) : std::nullopt;
     look_for_mpi();

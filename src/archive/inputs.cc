@@ -88,6 +88,7 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
     outline_ = mix(outline_, number_of_name(name), facts.st_size, facts.st_ino, facts.st_ctim.tv_sec,
                    facts.st_ctim.tv_nsec, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
     stamp_ = mix(stamp_, outline_, facts.st_dev);
+    writings_ = mix(writings_, number_of_name(name), facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
   }
   if (S_ISREG(facts.st_mode)) note_change(path, facts.st_ctim);
   note_links(path);

@@ -49,6 +49,8 @@ class InputListing {
   uint64_t outline() const { return outline_; }
   // Of their devices too. It means something only on this machine, where it may save reading them again.
   uint64_t stamp() const { return stamp_; }
+  // Of their names, sizes and times of writing, which a new link or mode leaves alone.
+  uint64_t writings() const { return writings_; }
   // Until a further change is sure to alter the stamp.
   Duration time_to_settle() const;
   // The file, folder or link that was changed last, if that was later. The file system's clock says when.
@@ -74,7 +76,7 @@ class InputListing {
 
   std::filesystem::path path_;
   std::vector<File> files_;
-  uint64_t bytes_ = 0, outline_ = 0, stamp_ = 0;
+  uint64_t bytes_ = 0, outline_ = 0, stamp_ = 0, writings_ = 0;
   std::chrono::system_clock::time_point changed_at_;
   std::filesystem::path changed_last_;
 };

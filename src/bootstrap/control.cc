@@ -16,13 +16,19 @@ namespace {
 // The first byte of the address is zero, so the name is abstract. Nobody can connect to a socket of a pair.
 constexpr std::string_view kControlName = "halyard-control-";
 
-}  // namespace
+constexpr std::string_view kNameInJobOfOne = "halyard-control1-";
 
-bool is_control_socket(int descriptor) {
+bool has_peer_named(int descriptor, std::string_view name) {
   sockaddr_un peer{};
   socklen_t size = sizeof peer;
   return getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size) == 0 && peer.sun_family == AF_UNIX &&
-         peer.sun_path[0] == 0 && std::string_view(peer.sun_path + 1, kControlName.size()) == kControlName;
+         peer.sun_path[0] == 0 && std::string_view(peer.sun_path + 1, name.size()) == name;
+}
+
+}  // namespace
+
+bool is_control_socket(int descriptor) {
+  return has_peer_named(descriptor, kControlName) || has_peer_named(descriptor, kNameInJobOfOne);
 }
 
 bool send_packet(const Fd& socket, ByteView packet, const Fd* attachment) {
@@ -36,9 +42,9 @@ bool receive_packet(const Fd& socket, ByteSpan packet, Fd& attachment) {
 }
 
 // A rank can run without the name.
-void name_control_socket(const Fd& launchers_end) {
+void name_control_socket(const Fd& launchers_end, bool has_several_ranks) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  const std::string name = fmt::format("{}{:x}", kControlName, random_word());
+  const std::string name = fmt::format("{}{:x}", has_several_ranks ? kControlName : kNameInJobOfOne, random_word());
   name.copy(address.sun_path + 1, name.size());
   std::ignore = bind(launchers_end.get(), reinterpret_cast<sockaddr*>(&address),
                      offsetof(sockaddr_un, sun_path) + 1 + name.size());
@@ -46,7 +52,7 @@ void name_control_socket(const Fd& launchers_end) {
 
 Fd find_control_socket() {
   for (const int descriptor : numbers_in_folder("/proc/self/fd"))
-    if (is_control_socket(descriptor)) return Fd(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+    if (has_peer_named(descriptor, kControlName)) return Fd(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
   return {};
 }
 

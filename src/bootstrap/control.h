@@ -44,7 +44,7 @@ struct Report {
     kGoingOn,         // a call has succeeded in a job that has failed; repeated while they do
     kApart,           // it is making its first group that could outlive the failure of another rank
     kLoaded,          // a wrapped process has loaded the library, and may be going to join; carries its pidfd
-    kUnloaded,        // that process has called exit
+    kUnloaded,        // that process has called exit with `exit_status`
     kContactLog,      // carries its ContactLog, in a job with restarts on several hosts
     kShortOfMemory,   // a save or a restore is failing, since its host lacks the memory for a snapshot
     kFileInDoubt,     // a restart has gone back over a file that may now be wrong; see kFileInDoubtStatus
@@ -59,6 +59,10 @@ struct Report {
              // why
     kGridTakesCuts,  // it has made one that would, whose digest_of_grid_size is in `step`
     kLoneMpi,        // its Open MPI has started as a job of one
+    kEnteringInit,   // a process that has reported kLoaded has called halyard_init, with or without a communicator
+    kLoopBegun,      // halyard_checkpoint_loop has entered its body
+    kLoopEnded,      // and has come to its end
+    kInputsOfTask,   // carries a file with the archive::TaskInputs that it has not told of yet
   };
 
   Kind kind{};
@@ -115,11 +119,11 @@ constexpr std::string_view kOwnPmixPrefix = "halyard-";
 bool send_packet(const Fd& socket, ByteView packet, const Fd* attachment = nullptr);
 bool receive_packet(const Fd& socket, ByteSpan packet, Fd& attachment);
 
-// In a job of several ranks the launcher names its end of the socket, so that a process can find the other end even if
-// a wrapper has cleared its environment.
-void name_control_socket(const Fd& launchers_end);
+// The launcher names its end of the socket, so that a process can tell the other end, and can find it even if a wrapper
+// has cleared its environment.
+void name_control_socket(const Fd& launchers_end, bool has_several_ranks);
 bool is_control_socket(int descriptor);
-// A copy of such a socket, if this process has inherited one.
+// A copy of such a socket, if this process has inherited one of a job of several ranks.
 Fd find_control_socket();
 
 // A Welcome that says no.

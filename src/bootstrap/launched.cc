@@ -247,15 +247,19 @@ Fd pidfd_if_wrapped(const Fd& control) {
   return open_this_process();
 }
 
-// By PMI it would be held back, as if MPI had lost a peer, and the caller's exit would be heard of first.
-bool abort_through_own_launcher(int exit_status) try {
-  const Fd control = borrow(launcher_variable("HALYARD_LAUNCHER_FD"));
-  if (std::getenv("OMPI_COMM_WORLD_SIZE") || std::getenv("MPI_LOCALNRANKS")) return false;  // a rank has run mpirun
-  if (!send_packet(control, bytes_of(Report{.kind = Report::Kind::kAbort, .exit_status = exit_status}))) return false;
-  await_socket(control.get(), POLLIN, now() + kForAnAbortToSpread);
-  return true;
+Fd report_to_own_launcher(const Report& report) try {
+  Fd control = borrow(launcher_variable("HALYARD_LAUNCHER_FD"));
+  if (std::getenv("OMPI_COMM_WORLD_SIZE") || std::getenv("MPI_LOCALNRANKS")) return {};  // a rank has run mpirun
+  return send_packet(control, bytes_of(report)) ? std::move(control) : Fd();
 } catch (const Error&) {
-  return false;
+  return {};
+}
+
+// By PMI it would be held back, as if MPI had lost a peer, and the caller's exit would be heard of first.
+bool abort_through_own_launcher(int exit_status) {
+  const Fd control = report_to_own_launcher({.kind = Report::Kind::kAbort, .exit_status = exit_status});
+  if (control) await_socket(control.get(), POLLIN, now() + kForAnAbortToSpread);
+  return static_cast<bool>(control);
 }
 
 std::unique_ptr<Bootstrap> open_launched(const Settings& settings, int control) {

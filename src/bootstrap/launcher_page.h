@@ -20,6 +20,7 @@ struct LauncherPage {
   std::atomic<uint64_t> output_rounds_begun = 0;
   std::atomic<uint64_t> output_rounds_done = 0;
   std::atomic<uint32_t> has_lost_output = 0;  // some of a round that is done could not be written
+  std::atomic<uint32_t> has_held_output = 0;  // or may still be in the buffer of a wrapper's filter
   std::atomic<uint32_t> ended_by_move = 0;    // the job has no restarts, and has ended instead; `move` stays as it is
   // The ranks have been let in for an early set-up, and those of an earlier incarnation may still be running.
   std::atomic<uint32_t> has_stragglers = 0;

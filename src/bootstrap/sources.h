@@ -36,7 +36,8 @@ std::shared_ptr<Allgather> pmix_session();
 // For a process whose session with the launcher is another library's. The socket is empty if there is none.
 Fd copy_pmi_socket();
 void abort_through_pmi(const Fd& socket, int exit_status);
-// For a job that was made of a communicator. Returns false unless `halyard run` has started its MPI.
+// For a job that was made of a communicator. Each returns nothing unless `halyard run` has started its MPI.
+Fd report_to_own_launcher(const Report& report);
 bool abort_through_own_launcher(int exit_status);
 
 // Waits for poll's `events` on a launcher's socket. False if the deadline came first.

@@ -144,6 +144,13 @@ bool was_changed_since_the_start(const Input& input) {
   return error_of([&] { require_unchanged_since_the_start(input); }).has_value();
 }
 
+uint64_t outline_since_the_start(const std::filesystem::path& path) try {
+  const InputListing listing(path);
+  return listing.time_to_settle() == 0s && !listing.changed_after(library_loaded_at) ? listing.outline() : 0;
+} catch (const Error&) {
+  return 0;
+}
+
 DeclaredInputs::DeclaredInputs(const Settings& settings, const DeclaredInputs* outer) {
   if (outer) *this = *outer, all_inputs_ = 0;
   for (const std::string& path : settings.inputs) note(path);

@@ -16,6 +16,8 @@ class Session;
 void read_inputs(Agreement& agreement, const Session& session, std::span<archive::Input> inputs);
 // Of this process. It does not throw.
 bool was_changed_since_the_start(const archive::Input& input);
+// As in InputListing, if that has been the same since then, and any change would alter it. Otherwise 0.
+uint64_t outline_since_the_start(const std::filesystem::path& path);
 
 class DeclaredInputs {
  public:

@@ -1,11 +1,14 @@
 #include "checkpoint/former_inputs.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
 
+#include "archive/task_inputs.h"
 #include "checkpoint/declared_inputs.h"
+#include "checkpoint/session/session.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -36,6 +39,22 @@ Move move_between(const std::filesystem::path& from, const std::filesystem::path
   return move;
 }
 
+// The launcher has read the survey's own inputs itself.
+void note_for_launcher(archive::TaskInputs& news, const archive::Input& input, bool was_just_read,
+                       const Settings& settings) {
+  const std::string whole = first_folder / input.path;
+  if (!settings.task || std::ranges::count(settings.inputs, whole) != 0) return;
+  news.by_path[whole] = {input.bytes, input.sum, was_just_read ? outline_since_the_start(whole) : 0};
+}
+
+void tell_launcher_of_inputs(const archive::TaskInputs& news, const Session& session) {
+  if (news.by_path.empty()) return;
+  const Bytes bytes = news.encode();
+  const Fd file = make_memory_file("halyard-inputs", bytes.size());
+  if (write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) fail_errno("list the task's inputs");
+  session.agent().bootstrap().report({.kind = Report::Kind::kInputsOfTask}, file);
+}
+
 }  // namespace
 
 archive::Inputs moved_with_own_inputs(archive::Inputs former, const archive::Inputs& then, const archive::Inputs& now) {
@@ -55,21 +74,27 @@ archive::Inputs moved_with_own_inputs(archive::Inputs former, const archive::Inp
 }
 
 // What the job makes itself, as HALYARD_TRUST_INPUTS allows, is a result, and may well be removed or made again.
-void FormerInputs::add_declared(const archive::Inputs& inputs, const Settings& settings) {
+void FormerInputs::add_declared(const archive::Inputs& inputs, const Session& session) {
+  const Settings& settings = session.agent().settings();
+  archive::TaskInputs news;
   for (archive::Input input : inputs) {
     const bool is_own_result = settings.trust_inputs && was_changed_since_the_start(input);
     input.path = portable_path(input.path);
     const std::lock_guard lock(mutex_);
     if (is_own_result)
       known_.erase(input.path);
-    else
-      known_.emplace(input.path, input);
+    else if (known_.emplace(input.path, input).second)
+      note_for_launcher(news, input, true, settings);
   }
+  tell_launcher_of_inputs(news, session);
 }
 
-void FormerInputs::add_restored(const archive::Inputs& inputs) {
+void FormerInputs::add_restored(const archive::Inputs& inputs, const Session& session) {
+  archive::TaskInputs news;
   const std::lock_guard lock(mutex_);
-  for (const archive::Input& input : inputs) known_.emplace(input.path, input);
+  for (const archive::Input& input : inputs)
+    if (known_.emplace(input.path, input).second) note_for_launcher(news, input, false, session.agent().settings());
+  tell_launcher_of_inputs(news, session);
 }
 
 archive::Inputs FormerInputs::beside(const archive::Inputs& own) const {

@@ -21,9 +21,9 @@ archive::Inputs moved_with_own_inputs(archive::Inputs former, const archive::Inp
 class FormerInputs {
  public:
   // An object goes on with these as its own.
-  void add_declared(const archive::Inputs& inputs, const Settings& settings);
+  void add_declared(const archive::Inputs& inputs, const Session& session);
   // It goes on from a state that has these as its former ones.
-  void add_restored(const archive::Inputs& inputs);
+  void add_restored(const archive::Inputs& inputs, const Session& session);
   // For the save of an object that has those inputs itself.
   archive::Inputs beside(const archive::Inputs& own) const;
 

@@ -19,6 +19,7 @@ std::optional<uint64_t> Loop::next(int outcome) {
     fail(HALYARD_INVALID_ARGUMENT, "this checkpoint object's loop has ended; create another object");
   const bool was_in_body = std::exchange(phase_, Phase::kGivenUp) == Phase::kInBody;
   const std::atomic<uint64_t>& step = checkpoint_.present_step();
+  Bootstrap& bootstrap = checkpoint_.group().agent().bootstrap();
   identities_.leave_body(step);
   const std::optional<Error> error = error_of([&] {
     if (!was_in_body) {
@@ -26,9 +27,11 @@ std::optional<uint64_t> Loop::next(int outcome) {
       identities_.enter_body(step, checkpoint_.options(), checkpoint_.stored_object(), checkpoint_.is_from_format_3());
       phase_ = Phase::kInBody;
       has_begun_ = true;
+      bootstrap.report({.kind = Report::Kind::kLoopBegun}, {});
     } else if (outcome == HALYARD_OK) {
       checkpoint_.finish();
       phase_ = Phase::kFinished;
+      bootstrap.report({.kind = Report::Kind::kLoopEnded}, {});
     }
   });
   if (phase_ == Phase::kInBody) return step;

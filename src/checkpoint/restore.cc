@@ -137,8 +137,8 @@ void Checkpoint::Restore::take_over() {
                               world_incarnation == 0 && loaded_.origin == HALYARD_ORIGIN_DIRECTORY);
   object_.is_from_earlier_job_ = saver_.exists && resumption_.is_of_earlier_run(loaded_, saver_);
   FormerInputs& former = object_.registry_.former_inputs;
-  if (takes_state()) former.add_restored(loaded_.former_inputs);
-  former.add_declared(storage_.layout().provenance().inputs, session_.agent().settings());
+  if (takes_state()) former.add_restored(loaded_.former_inputs, session_);
+  former.add_declared(storage_.layout().provenance().inputs, session_);
   LoopFiles& files = object_.files_;
   agreement_.attempt([&] {
     if (takes_state())

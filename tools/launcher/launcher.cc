@@ -5,6 +5,7 @@
 
 #include <system_error>
 
+#include "base/command.h"
 #include "launcher/core/descriptors.h"
 #include "launcher/process/thresholds.h"
 
@@ -23,6 +24,11 @@ std::vector<Token> relays_of(const Record& record) {
   for (auto each = record.members.begin(); each != record.members.end() && relays.size() < record::kMostKeepers; ++each)
     if (!each->second.silent && !record.is_keeper(each->first)) relays.push_back(each->first);
   return relays;
+}
+
+// A survey in another folder has other data and other results, though its command is the same.
+uint64_t folder_to_share(const JobOptions& options, const Settings& settings) {
+  return options.tasks > 0 && !settings.same_work ? CommandIdentity::of("", {}).folder : 0;
 }
 
 }  // namespace
@@ -53,6 +59,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
               .forces_resumption = settings.force_resume},
              {.on_change = [] {}, .on_warning = [this](const std::string& text) { output_.say(text); }}),
       relay_(loop_, Secret(settings.secret), [this](const std::string& text) { output_.say(text); }),
+      input_watch_(options, settings),
       host_{options,
             settings,
             Secret(settings.secret),
@@ -63,7 +70,8 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
             {spawner_, children_, input_, output_, hooks, slots_},
             gathers_,
             store_,
-            relay_},
+            relay_,
+            input_watch_},
       ledger_(options.tasks > 0 ? std::make_unique<TaskLedger>(host_, command) : nullptr),
       rendezvous_(
           loop_, settings, mesh_,
@@ -72,7 +80,9 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
            options.hosts,
            options.work,
            {record::first_keepers(options.hosts), options.tasks > 0},
-           options.allows_missing},
+           options.allows_missing,
+           folder_to_share(options, settings),
+           options.declared_inputs},
           {{token_}, options.spare ? kNoHost : options.host_index, options.restarts, options.command, input_.kind()},
           *this) {
   mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {
@@ -249,6 +259,10 @@ record::HostReport Launcher::follow_record() {
                        .host = token_,
                        .text = fmt::format("{} {}", name_of_host(record->member(token_)->index), obstacle)};
   if (ledger_) {
+    if (const std::string change = input_watch_.findings().change; !change.empty())
+      shutdown_.end_job({.kind = Cause::Kind::kAbort, .text = change}, now());
+    for (auto& [id, world] : worlds_)
+      if (record->tasks.done.contains(id)) ledger_->note_inputs(world.take_inputs());
     std::erase_if(worlds_, [](const auto& each) { return each.second.is_over(); });
     ledger_->update(*record);
     report.done_earlier = ledger_->done_earlier(*record);

@@ -73,6 +73,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   mesh::Gathers gathers_{loop_, mesh_, token_};
   store::Service store_;
   relay::Relay relay_;
+  InputWatch input_watch_;
   const Host host_;
   Worlds worlds_;
   Station station_{host_, worlds_};

@@ -184,7 +184,9 @@ void Shutdown::follow(const Standing& standing, Time now) {
 // No restart can follow these, so the ranks need not wait for the keepers to agree.
 void Shutdown::follow_own_failures(const Record& record, Time now) {
   for (const record::WorldReport* report : around_.reports())
-    if (report->failure && !record.outlives_failures()) begin_to_stop(*report->failure, now);
+    if (report->failure && !record.outlives_failures() && !report->failure->is_abort_with_0() &&
+        !record.worlds.at(0).is_aborted_with_0())
+      begin_to_stop(*report->failure, now);
 }
 
 // While the ranks' own detector is content, the launchers may merely be stopped, or starved by a full link.
@@ -265,6 +267,10 @@ std::optional<Cause> Shutdown::outcome(const std::optional<Standing>& standing, 
   const bool is_handing_over = leaving_ && now < (record.is_keeper(self_) ? leaving_->exit_by : leaving_->save_by);
   if (record.failure && !record.ending && !has_left)
     return (others_may_go_on || is_handing_over) && !is_out_of_touch ? std::nullopt : record.failure;
+  // What has stopped this host's ranks has followed from that abort, whose caller may take its time.
+  const bool awaits_settlement =
+      !record.ending && !has_left && !record.has_tasks() && record.worlds.at(0).is_aborted_with_0();
+  if (awaits_settlement && stop_ && !stop_->cause.is_final() && !is_out_of_touch) return std::nullopt;
   const Duration waited = time_while(true, ranks_gone_at_, now);
   const bool must_go = leaving_ ? now >= leaving_->exit_by : waited > kLeastWaitForEnding && now >= exit_deadline();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "bootstrap/sources.h"
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -18,7 +19,7 @@ void Doubts::announce(Agent* agent) {
   print(names);
   if (agent && agent->bootstrap().launch().page)
     agent->bootstrap().report({.kind = Report::Kind::kFileInDoubt}, {});
-  else
+  else if (!agent || !report_to_own_launcher({.kind = Report::Kind::kFileInDoubt}))
     is_status_owed_ = true;
 }
 

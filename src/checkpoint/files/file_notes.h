@@ -70,6 +70,7 @@ enum class FileDoubt : uint32_t {
   kUnplaced,
   kLost,
   kUnwatched,
+  kBehindFilter,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);

@@ -20,6 +20,7 @@ void await_delivery_of_output(const Session& session, bool has_directory, FileNo
     std::this_thread::sleep_for(pause);
   }
   if (page->has_lost_output != 0) note_lost_output(notes);
+  if (page->has_held_output != 0) notes.doubts.emplace(kNameOfStandardOutput, FileDoubt::kBehindFilter);
 }
 
 }  // namespace halyard::checkpoint

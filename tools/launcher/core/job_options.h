@@ -47,6 +47,7 @@ struct JobOptions {
   // What the job is to do, in any words. Hosts that differ in this are not of one job, and do not meet.
   std::string work;
   uint64_t command = 0;               // with --mixed, a digest of this host's own program and arguments
+  uint32_t declared_inputs = 0;       // how many, unless the hosts' commands may differ
   archive::Inputs surveyed_inputs{};  // with tasks, as this host has read them
 
   RankRange block_of(HostIndex host) const { return halyard::block_of(host, ranks, hosts); }

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "launcher/host/input_watch.h"
 #include "launcher/mesh/gather.h"
 #include "launcher/process/failure_trace.h"
 #include "launcher/process/local_ranks.h"
@@ -36,6 +37,7 @@ struct Host {
   mesh::Gathers& gathers;
   store::Service& store;
   relay::Relay& relay;
+  InputWatch& input_watch;
   const bool has_disk_in_folder = lies_in_working_directory(options.checkpoint_dir);
 };
 

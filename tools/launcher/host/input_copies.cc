@@ -55,6 +55,7 @@ void InputCopies::receive(Token from, const Question& question) {
   if (!piece.bytes.empty() &&
       pread(file->get(), piece.bytes.data(), piece.bytes.size(), static_cast<off_t>(piece.offset)) < 0)
     fail_errno("read the input");
+  if (!piece.bytes.empty()) moved_at_ = now();
   send(from, std::move(piece));
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 #include <thread>
 
 #include "base/settings.h"
@@ -19,6 +20,15 @@ std::string with_escapes(const std::string& path) {
   std::string text;
   for (const char each : path) text += each == ':' || each == '\\' ? std::string{'\\', each} : std::string{each};
   return text;
+}
+
+// The kernel starts no program that has a longer variable.
+void set_for_ranks(const char* name, const std::string& value) {
+  constexpr size_t kLongestVariable = 128 * kKiB;
+  if (std::strlen(name) + value.size() + 2 > kLongestVariable)
+    fail(HALYARD_INVALID_ARGUMENT,
+         "there are too many inputs to pass on to the ranks; give --input the folders that hold them");
+  setenv(name, value.c_str(), 1);
 }
 
 SurveyedInput survey_input(const std::string& path, archive::Inputs& inputs) {
@@ -48,8 +58,9 @@ void declare_job_inputs(JobOptions& options, const std::vector<std::string>& pat
     surveyed.push_back(fmt::format("{:x} {:x} {:x}", found.stamp, found.digest, found.locator));
   }
   if (given.empty()) return;
-  setenv("HALYARD_INPUTS", fmt::format("{}", fmt::join(whole, ":")).c_str(), 1);
-  setenv("HALYARD_SURVEYED", fmt::format("{}", fmt::join(surveyed, " ")).c_str(), 1);
+  set_for_ranks("HALYARD_INPUTS", fmt::format("{}", fmt::join(whole, ":")));
+  set_for_ranks("HALYARD_SURVEYED", fmt::format("{}", fmt::join(surveyed, " ")));
+  if (options.command == 0) options.declared_inputs = whole.size() - std::ranges::count(whole, archive::kNoInput);
   // A host with another copy must not join.
   for (const archive::Input& input : options.surveyed_inputs) options.work += fmt::format("\n{:x}", input.sum.digest);
 }

@@ -112,16 +112,28 @@ void TaskLedger::follow(const Record& record) {
   if (followed_ == 0) failed_ = record.tasks.failed;
   if (redos_ != record.tasks.redos) redos_ = record.tasks.redos, next_write_ = {};
   follow_members(record);
-  if (speaks_ && ledger_ && ledger_->has_unchecked_tasks() && !std::exchange(has_noted_inputs_, true))
-    host_.output.say(
-        "note: the input has not been checked against that of the done tasks; to have that done, declare it from the "
-        "first job on, with --input");
+  note_unchecked_inputs(record);
   follow_endings(record);
   follow_drains(record);
   for (const auto& [id, world] : record.worlds) follow_task(record, id, world);
   followed_ = record.version;
   if (record.ending) next_post_ = next_write_ = next_line_ = {};
   if (!record.ending) tell_store(record);
+}
+
+// Every first host has said what its disk knows before any task begins.
+void TaskLedger::note_unchecked_inputs(const Record& record) {
+  if (!speaks_ || (record.worlds.empty() && !record.ending) || std::exchange(has_noted_inputs_, true)) return;
+  const record::TaskMarks marks = record.tasks.marks.of(record.tasks.inherited);
+  if (!marks.without_inputs.empty())
+    host_.output.say(
+        "note: the input has not been checked against that of the done tasks; to have that done, declare it from the "
+        "first job on, with --input");
+  if (const record::TaskSet tasks = marks.with_own_inputs.without(marks.checked).without(marks.changed); !tasks.empty())
+    host_.output.say(fmt::format(
+        "note: the inputs that these done tasks had declared themselves have not been checked, since those or the "
+        "disks that had noted them are gone: {}",
+        tasks.text()));
 }
 
 // The keepers, who are few, write out of turn for a drain that may be waiting for nothing else.
@@ -168,9 +180,9 @@ void TaskLedger::follow_members(const Record& record) {
 }
 
 void TaskLedger::follow_endings(const Record& record) {
-  for (const auto& [task, cause] : record.tasks.failures)
-    if (!failed_.contains(task) && (speaks_ || cause.host == host_.token))
-      host_.output.say(fmt::format("task {} is given up: {}", task, cause.text));
+  for (const record::TaskEnding& each : record.tasks.failures)
+    if (!failed_.contains(each.task) && (speaks_ || each.cause.host == host_.token))
+      host_.output.say(fmt::format("task {} is given up: {}", each.task, each.cause.text));
   failed_ = record.tasks.failed;
   const record::Departure* departure = record.departure_of(host_.token);
   const bool was_lost = departure ? departure->lost : !record.member(host_.token);  // so others have done its tasks
@@ -186,7 +198,7 @@ void TaskLedger::follow_endings(const Record& record) {
 
 void TaskLedger::follow_task(const Record& record, record::WorldId id, const record::World& world) {
   Known& known = known_.try_emplace(id, Known{now(), followed_ != 0, world.incarnation}).first->second;
-  known.has_rank_0_here = !world.closed && world.runs_on(0, host_.token);
+  known.has_rank_0_here = (!world.closed || world.is_aborted_with_0()) && world.runs_on(0, host_.token);
   if (std::exchange(known.incarnation, world.incarnation) != world.incarnation &&
       (speaks_ || world.cause.host == host_.token))
     host_.output.say(fmt::format("task {}: {}", id, describe_restart(record, world)));
@@ -201,7 +213,7 @@ bool TaskLedger::may_write() const {
 void TaskLedger::update(const Record& record) {
   if (ledger_ && now() >= next_write_ && may_write() && own_redo(record).by_date.empty()) {
     next_write_ = now() + std::max(kLedgerInterval, record.hosts * kLedgerIntervalPerHost);
-    ledger_->write({record.tasks.ever_done(), record.tasks.redos});
+    ledger_->write({record.tasks.ever_done(), record.tasks.redos, record.tasks.marks});
   }
   announce_done();
   if (told_store_ != record.version && !(ledger_ && ledger_->is_writing())) tell_store(record);

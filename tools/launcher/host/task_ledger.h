@@ -20,6 +20,10 @@ class TaskLedger {
   void follow(const Record& record);
   // After each pass of the loop.
   void update(const Record& record);
+  // Of a task that the record has just shown to be done, before `update`.
+  void note_inputs(store::TaskInputNote note) {
+    if (ledger_ && !note.inputs.by_path.empty()) ledger_->note_inputs(std::move(note));
+  }
   // For HostReport.
   record::DoneTasks done_earlier(const Record& record) const;
   record::Redos own_redo(const Record& record) const;
@@ -41,6 +45,7 @@ class TaskLedger {
   };
 
   void refuse_step_of_done_task() const;
+  void note_unchecked_inputs(const Record& record);
   void follow_endings(const Record& record);
   void follow_task(const Record& record, record::WorldId id, const record::World& world);
   void follow_members(const Record& record);

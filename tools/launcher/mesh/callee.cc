@@ -10,7 +10,7 @@ namespace halyard::launcher::mesh {
 namespace {
 
 // Of everything that launchers say to each other. Ranks share Hello::kVersion, and need not change with this.
-constexpr uint16_t kLaunchersRevision = 3;
+constexpr uint16_t kLaunchersRevision = 4;
 
 constexpr uint16_t kBulkFlag = 1;
 constexpr uint16_t kReplacesFlag = 2;

@@ -108,7 +108,12 @@ std::string Hub::describe_mismatch(const Fit& fit, HostIndex index) const {
   if (fit.ranks != fit_.ranks || fit.hosts != fit_.hosts || (index >= fit_.hosts && index != kNoHost))
     return fmt::format("{} was started with -n {} --hosts {}, and this one with -n {} --hosts {}", own, fit_.ranks,
                        fit_.hosts, fit.ranks, fit.hosts);
-  if (fit.work != fit_.work)
+  if (fit.work == fit_.work && fit.folder != fit_.folder && fit.folder != 0 && fit_.folder != 0)
+    return fmt::format(
+        "{} and {} were started in different working directories; give each survey a --rendezvous of its "
+        "own, or if it is one survey, set HALYARD_SAME_WORK=on",
+        own, name_of(index));
+  if (fit.work != fit_.work || fit.inputs != fit_.inputs)
     return fmt::format(
         "{} and {} were started with different commands or inputs; if that is meant, give halyard run --mixed on every "
         "host",

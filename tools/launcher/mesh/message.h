@@ -22,7 +22,9 @@ struct Fit {
   Duration failure_timeout{};
   Duration rejoin_timeout{};  // only if the other is off, since it then sets the length of the leases
   Sealing sealing = Sealing::kEncrypted;
-  HALYARD_FIELDS(ranks, hosts, work, failure_timeout, rejoin_timeout, sealing)
+  uint64_t folder = 0;  // a digest of a survey's working directory; 0 fits any
+  uint32_t inputs = 0;  // how many have been declared, since a rank that moves must find as many
+  HALYARD_FIELDS(ranks, hosts, work, failure_timeout, rejoin_timeout, sealing, folder, inputs)
 };
 
 // What a hub needs to know to found a job though some hosts are missing.

@@ -36,7 +36,8 @@ class Rendezvous::State final : HubClient::Owner {
         mesh_(mesh),
         listener_(listener),
         join_{.fit = {terms.ranks, terms.hosts, digest(std::as_bytes(std::span(terms.work))), settings.failure_timeout,
-                      settings.failure_timeout == 0s ? settings.rejoin_timeout : 0s, settings.sealing},
+                      settings.failure_timeout == 0s ? settings.rejoin_timeout : 0s, settings.sealing, terms.folder,
+                      terms.inputs},
               .applicant = self},
         context_{loop,  Secret(settings.secret),         {}, mesh.reserved_descriptors(),
                  join_, [&mesh] { mesh.count_damage(); }} {

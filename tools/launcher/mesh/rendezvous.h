@@ -19,6 +19,8 @@ struct Terms {
   std::string work;
   ShortStart short_start{};
   bool allows_missing = false;  // as in Join; launchers may differ in this too
+  uint64_t folder = 0;          // these two are as in Fit
+  uint32_t inputs = 0;
   HostIndex most_without_heads = RosterTree::kMostWithoutHeads;
 };
 

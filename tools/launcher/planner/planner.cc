@@ -70,7 +70,7 @@ Entry Planner::next_steps_of_tasks(const Situation& situation) {
   for (const auto& [id, world] : situation.record.worlds) {
     WorldPlan plan(situation, id, times_[id]);
     const std::optional<Cause> ending = plan.ending();
-    for (Change& change : ending ? Entry{TaskEnding{id, *ending}} : plan.next_step()) {
+    for (Change& change : ending ? Entry{plan.end_task(*ending)} : plan.next_step()) {
       const auto* departure = std::get_if<Departure>(&change);
       if (!departure || lost.insert(departure->host).second) entry.push_back(std::move(change));
     }

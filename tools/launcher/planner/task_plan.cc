@@ -104,6 +104,12 @@ Entry plan_pool(const Situation& situation) {
 std::optional<Cause> TaskPlan::ending(const Situation& situation) {
   const Record& record = situation.record;
   const Tasks& tasks = record.tasks;
+  if (const TaskSet changed = tasks.marks.changed.within(0, tasks.count);
+      !changed.empty() && record.catalog.surveyed && !news_of_tasks(situation))
+    return Cause{.kind = Cause::Kind::kAbort,
+                 .text = fmt::format("these tasks are done, but an input that they had declared has changed since: {}; "
+                                     "name them in --redo, or if the change does not matter, set HALYARD_SAME_WORK=on",
+                                     changed.text())};
   // One disk may say that all are done, and another that some are to be redone.
   if (record.worlds.empty() && tasks.first_unbegun(0) >= tasks.count && !news_of_tasks(situation) &&
       (tasks.inherited.size() < tasks.count || (record.catalog.surveyed && !awaits_spares(situation))))

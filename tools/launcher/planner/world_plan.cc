@@ -39,11 +39,30 @@ WorldPlan::WorldPlan(const Situation& situation, WorldId id, WorldTimes& times)
 std::optional<Cause> WorldPlan::ending() const {
   if (world_.waits()) return std::nullopt;
   if (record_.failure) return may_work_apart() ? std::nullopt : record_.failure;
-  if (best_account_.is_final()) return best_account_;
+  if (world_.is_aborted_with_0()) return ending_of_abort_with_0();
+  if (best_account_.is_final() && !best_account_.is_abort_with_0()) return best_account_;
   const size_t finished = std::ranges::count_if(hosts_, [&](Token host) { return situation_.has_finished(host, id_); });
   if (!world_.closed && best_account_.kind == Cause::Kind::kNone && finished == hosts_.size())
     return Cause{.exit_status = record_.flaw.empty() || record_.has_tasks() ? 0 : 1, .text = record_.flaw};
   return std::nullopt;
+}
+
+// A host that is lost meanwhile may take output with it, or a script that had yet to store the result.
+std::optional<Cause> WorldPlan::ending_of_abort_with_0() const {
+  bool are_all_settled = true;
+  for (const Token host : hosts_) {
+    const WorldReport* report = situation_.report_of(host, id_);
+    const bool is_settled = report && report->settlement;
+    if (is_settled && report->settlement->exit_status != 0) return report->settlement;
+    if (is_settled || situation_.has_finished(host, id_)) continue;
+    are_all_settled = false;
+    if (record_.member(host) && situation_.silence_of(host) <= situation_.periods.long_silence) continue;
+    Cause loss = loss_of(host);
+    loss.text += " before its ranks had ended, after an abort with status 0";
+    return loss;
+  }
+  if (!are_all_settled) return std::nullopt;
+  return record_.flaw.empty() || record_.has_tasks() ? world_.cause : Cause{.text = record_.flaw};
 }
 
 Close WorldPlan::close(Cause cause) const { return {id_, std::move(cause)}; }

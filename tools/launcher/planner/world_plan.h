@@ -31,10 +31,17 @@ class WorldPlan {
 
   // Whether the work is done, or something has happened that no restart cures.
   std::optional<Cause> ending() const;
-  Entry next_step() { return world_.closed ? while_closed() : while_open(); }
+  TaskEnding end_task(const Cause& cause) const {
+    return {id_, cause, any(&WorldReport::is_in_doubt), any(&WorldReport::has_own_inputs)};
+  }
+  Entry next_step() {
+    if (world_.is_aborted_with_0()) return {};
+    return world_.closed ? while_closed() : while_open();
+  }
 
  private:
   bool any(bool WorldReport::*flag) const { return std::ranges::any_of(reports_, flag); }
+  std::optional<Cause> ending_of_abort_with_0() const;
   Close close(Cause cause) const;
   Cause loss_of(Token host) const;
 

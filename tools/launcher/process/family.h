@@ -31,10 +31,10 @@ class ProcessTree {
   // their descendants. Returns false if that is nobody.
   bool notify(pid_t member, const Family& family, int number);
   bool is_group_running(const Family& family);
+  const std::vector<pid_t>& processes_of(const Family& family);
   void forget() { marked_.reset(); }
 
  private:
-  const std::vector<pid_t>& processes_of(const Family& family);
   std::vector<pid_t> tree_from(pid_t top, const Family& family);
 
   std::optional<std::map<rlim_t, std::vector<pid_t>>> marked_;

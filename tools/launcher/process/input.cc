@@ -128,6 +128,7 @@ int Input::open_for_rank_0(Loop::Handler on_unavailable) {
   pause_.cancel();
   was_read_ = has_been_read();
   consume_what_was_taken();
+  opened_at_.reset();
   const bool is_first = !std::exchange(was_given_, true);
   if (!is_first) seal_if_ended();
   if (is_relayed_ && (!was_read_ || (!sealed_ && !dropped_))) return open_relay();
@@ -143,7 +144,7 @@ int Input::open_for_rank_0(Loop::Handler on_unavailable) {
 int Input::open_anew(int file, off_t offset) {
   opened_ = Fd::checked(open(fmt::format("/proc/self/fd/{}", file).c_str(), O_RDONLY | O_CLOEXEC),
                         "open the standard input again");
-  lseek(opened_.get(), offset, SEEK_SET);
+  opened_at_ = lseek(opened_.get(), offset, SEEK_SET);
   return opened_.get();
 }
 
@@ -172,6 +173,12 @@ bool Input::has_been_read() const {
   if (was_read_ || dropped_) return true;
   int unread = 0;
   return is_relayed_ && pipe_ && ioctl(pipe_->read.get(), FIONREAD, &unread) == 0 && fed_ > static_cast<size_t>(unread);
+}
+
+bool Input::has_rank_0_read() const {
+  if (opened_at_) return lseek(opened_.get(), 0, SEEK_CUR) != *opened_at_;
+  if (is_relayed_) return has_been_read();
+  return is_claimed_ && file_offset_ && lseek(STDIN_FILENO, 0, SEEK_CUR) != *file_offset_;
 }
 
 // The input is read no faster than the rank takes it.

@@ -27,6 +27,9 @@ class Input {
   // if the rank begins to read a stream that cannot be had here. For such a file it returns -1.
   int open_for_rank_0(Loop::Handler on_unavailable);
 
+  // Whether the process that was given the latest descriptor has taken anything from it.
+  bool has_rank_0_read() const;
+
   // Null unless this launcher has the job's whole input.
   const Fd* sealed() const { return sealed_ && (is_claimed_ || is_adopted_) ? &sealed_ : nullptr; }
   void seal_if_ended();
@@ -59,7 +62,8 @@ class Input {
   bool is_adopted_ = false;
   bool is_relayed_ = false;
   Fd sealed_;
-  Fd opened_;  // anew for each process, so that no earlier one can move its offset
+  std::optional<off_t> opened_at_;  // if that is what rank 0 has now
+  Fd opened_;                       // anew for each process, so that no earlier one can move its offset
 
   int socket_error_ = 0;
   Bytes relayed_;

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "launcher/process/streams_of_process.h"
 #include "launcher/process/tcp_sockets.h"
 #include "launcher/process/thresholds.h"
 
@@ -65,20 +66,22 @@ void LocalRanks::start_some() {
     const bool has_reader = !task_ && std::ranges::count(batch, 0) > 0;
     const int input = has_reader ? parts_.input.open_for_rank_0([this] { listener_.on_input_unavailable(); }) : -1;
     if (has_reader && input < 0) return listener_.on_input_unavailable();
-    for (Spawned& spawned : parts_.spawner.spawn(batch, input, task_, pmix())) adopt(spawned);
+    for (Spawned& spawned : parts_.spawner.spawn(batch, input, task_, pmix()))
+      adopt(spawned, spawned.rank == 0 && has_reader ? pipe_of(getpid(), input) : 0);
   } catch (const Error& error) {
     for (const Rank rank : batch)
       if (!processes_.contains(rank)) listener_.on_start_failed(rank, error.what());
   }
 }
 
-void LocalRanks::adopt(Spawned& spawned) {
+void LocalRanks::adopt(Spawned& spawned, ino_t input) {
   const Rank rank = spawned.rank;
   if (!spawned.failure.empty()) return listener_.on_start_failed(rank, spawned.failure);
+  const Leftovers::Terms terms{std::max(settings_.grace, kAfterAbort), settings_.startup_timeout, input};
   const auto on_its_exit = std::bind_front(&LocalRanks::on_exit, this);
   parts_.children.add(processes_
                           .try_emplace(rank, loop_, parts_.children.tree(), rank, Family{spawned.pid, spawned.mark},
-                                       std::move(spawned.control), listener_, on_its_exit)
+                                       terms, std::move(spawned.control), listener_, on_its_exit)
                           .first->second);
   const std::optional<uint32_t> task = task_ ? std::optional(task_->number) : std::nullopt;
   parts_.output.open({rank, Stream::kOut, spawned.pid}, std::move(spawned.out), task);
@@ -98,6 +101,10 @@ void LocalRanks::conclude(RankProcess& process, int wait_status) {
   parts_.children.release(process);
   parts_.output.close(rank, process.pid());
   if (parts_.output.take_lone_rank(process.pid())) process.note_started_alone();
+  if (const std::string name = process.killed_leftover(); !name.empty())
+    parts_.output.say_once("leftover", fmt::format("note: rank {} has left '{}' running, which is killed; a script "
+                                                   "must wait for any process that is to finish",
+                                                   rank, name));
   refuse_lone_mpi(process);
   const PmiServer::Use pmi = std::max(pmi_.close(rank), pmix().close(rank));
   if (parts_.hooks.on_exit) parts_.hooks.on_exit(rank, process.pid(), wait_status);

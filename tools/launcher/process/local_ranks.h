@@ -79,7 +79,7 @@ class LocalRanks {
 
  private:
   void start_some();
-  void adopt(Spawned& spawned);
+  void adopt(Spawned& spawned, ino_t input);
   void look_for_core_dumps(Rank from);
   void refuse_lone_mpi(const RankProcess& process);
   void set_aside(RankProcess& process);

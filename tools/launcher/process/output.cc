@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "bootstrap/lone_ranks.h"
+#include "launcher/process/streams_of_process.h"
 #include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
@@ -83,6 +84,11 @@ std::string Output::loss() {
   return error == 0 || error == EPIPE ? "" : "some output was lost: " + std::generic_category().message(error);
 }
 
+bool Output::has_lost_lines_of(uint32_t task) {
+  return std::ranges::any_of(first_lines_[task],
+                             [&](const auto& first) { return has_lost_since(first.second, first.first); });
+}
+
 uint64_t Output::bytes_from(Key key) const {
   const auto source = sources_.find(key);
   return source == sources_.end() ? 0 : source->second.bytes_read;
@@ -93,6 +99,11 @@ uint64_t Output::bytes_unread(Key key) const {
   if (const auto source = sources_.find(key); source != sources_.end())
     ioctl(source->second.pipe.get(), FIONREAD, &bytes);
   return bytes;
+}
+
+ino_t Output::pipe_of_source(Key key) const {
+  const auto source = sources_.find(key);
+  return source == sources_.end() ? 0 : pipe_of(getpid(), source->second.pipe.get());
 }
 
 uint64_t Output::bytes_given(Key key) const {
@@ -198,6 +209,7 @@ void Output::write(const Author& author, Stream stream, std::string_view text) {
     if (stream == Stream::kOut) results_queued_ += piece.size();
     if (!piece.empty()) writer_.write(stream, piece);
   };
+  if (author.task) first_lines_[*author.task].try_emplace(stream, bytes_queued_);
   const auto open = mid_line_.extract(stream);
   if (!open || open.mapped() != author) queue((open ? "\n" : "") + tag_of(author));
   queue(text);

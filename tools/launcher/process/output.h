@@ -33,6 +33,10 @@ class Output {
   bool take_lone_mpi(pid_t pid) { return lone_mpis_.erase(pid) > 0; }
   // A line from the launcher itself. It goes into the event log too.
   void say(std::string_view text);
+  // Unless it has already spoken of that topic.
+  void say_once(const std::string& topic, std::string_view text) {
+    if (topics_.insert(topic).second) say(text);
+  }
   // The same with no prefix, and only to the standard error.
   void write_line(const std::string& line);
   EventLog& events() { return events_; }
@@ -60,6 +64,7 @@ class Output {
   // How much has come from a source, whole lines or not. It is zero once that has ended.
   uint64_t bytes_from(Key key) const;
   uint64_t bytes_unread(Key key) const;
+  ino_t pipe_of_source(Key key) const;  // 0 if it has ended, or is a terminal
   uint64_t bytes_given(Key key) const;  // those two together, until its rank exits
   // Whether some of the source's first `bytes` are being held back, since their line has no end yet.
   bool awaits_end_of_line(Key key, uint64_t bytes) const;
@@ -73,8 +78,14 @@ class Output {
   // Any other error in words, or else nothing.
   std::string loss();
   bool has_lost_since(uint64_t bytes_queued) {
-    return std::max(writer_.lost_until(), reader_lost_until_) > bytes_queued;
+    return has_lost_since(bytes_queued, Stream::kOut) || has_lost_since(bytes_queued, Stream::kError);
   }
+  bool has_lost_since(uint64_t bytes_queued, Stream stream) {
+    return std::max(writer_.lost_until(stream), reader_lost_until_) > bytes_queued;
+  }
+  // Whether some that a task has printed may be among the lost.
+  bool has_lost_lines_of(uint32_t task);
+  void forget_task(uint32_t task) { first_lines_.erase(task); }
 
  private:
   struct Author {
@@ -121,6 +132,8 @@ class Output {
   int reader_error_ = 0;
   std::map<Key, Source> sources_;
   std::map<Key, uint64_t> closed_early_;  // the bytes from each source that has ended before its rank
+  std::map<uint32_t, std::map<Stream, uint64_t>> first_lines_;  // of each task, by `bytes_queued_`
+  std::set<std::string> topics_;
   std::set<pid_t> lone_ranks_;
   std::set<pid_t> lone_mpis_;
   std::map<Stream, Author> mid_line_;  // whose line each stream has been left in the middle of

@@ -33,14 +33,20 @@ Fd kept_copy(const Fd& pidfd) {
   return copy && copy.get() + size_t{kFirstKeptDescriptor} <= descriptor_limit() ? std::move(copy) : Fd();
 }
 
+bool is_of_loading(const Report& report) {
+  using enum Report::Kind;
+  return report.kind == kLoaded || report.kind == kEnteringInit || report.kind == kUnloaded;
+}
+
 }  // namespace
 
-RankProcess::RankProcess(Loop& loop, ProcessTree& tree, Rank rank, const Family& family, Fd control, Listener& listener,
-                         ExitHandler on_exit)
+RankProcess::RankProcess(Loop& loop, ProcessTree& tree, Rank rank, const Family& family, const Leftovers::Terms& terms,
+                         Fd control, Listener& listener, ExitHandler on_exit)
     : loop_(loop),
       tree_(tree),
       rank_(rank),
       family_(family),
+      terms_(terms),
       listener_(listener),
       on_exit_(std::move(on_exit)),
       control_(std::move(control)) {
@@ -62,6 +68,7 @@ void RankProcess::read_reports() {
       reports_.reset();
       return;
     }
+    if (leftovers_ && !is_of_loading(report)) continue;  // nothing joins for a rank that has exited
     if (report.kind == Report::Kind::kEndpoint || report.kind == Report::Kind::kLoaded)
       attachment = received_process(std::move(attachment), sender);
     if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
@@ -94,6 +101,7 @@ void RankProcess::note(const Report& report, pid_t sender) {
       stage_ = Stage::kOutside;
       rejoin_ = Rejoin::kBetween;
       keeps_checkpoints_ = false;
+      open_loops_ = 0;
       return;
     case Report::Kind::kExiting:
       for (WrappedMember& earlier : overtaken_)
@@ -103,7 +111,19 @@ void RankProcess::note(const Report& report, pid_t sender) {
       if (wrapped_) wrapped_->exit_status = report.exit_status;
       return;
     case Report::Kind::kUnloaded:
-      return predecessors_.on_exiting(sender);
+      return predecessors_.on_exiting(sender, report.exit_status);
+    case Report::Kind::kEnteringInit:
+      return predecessors_.on_entering_init(sender);
+    case Report::Kind::kAbort:
+      if (report.exit_status != 0) return;
+      quitter_ = sender;
+      return predecessors_.forget(sender);
+    case Report::Kind::kLoopBegun:
+      ++open_loops_;
+      return;
+    case Report::Kind::kLoopEnded:
+      open_loops_ -= open_loops_ > 0;
+      return;
     case Report::Kind::kCheckpointing:
       keeps_checkpoints_ = true;
       loop_threads_.insert(report.step);
@@ -154,8 +174,9 @@ void RankProcess::welcome(const Welcome& welcome, const Fd& table, const Fd& pag
   if (welcome.kind == Welcome::Kind::kEarly) return;
   stage_ = Stage::kWelcomed;
   if (rejoin_ == Rejoin::kEntering) rejoin_ = Rejoin::kPromised;
+  has_deserted_a_loop_ |= std::exchange(open_loops_, 0) > 0 && !has_finalized();
   finalized_pid_ = 0;
-  keeps_checkpoints_ = false;
+  keeps_checkpoints_ = has_outlived_program_ = false;
   if (is_in_long_stop_) stop_.set(0s, [this] { listener_.on_long_stop(*this); });  // only now do others wait for it
 }
 
@@ -164,12 +185,14 @@ void RankProcess::refuse(const Error& error) {
   send_refusal(control_, error);
 }
 
-// A member that the launcher has killed did not fail by itself.
+// A member that the launcher has killed did not fail by itself. One that has aborted with 0 has given its status.
 void RankProcess::conclude(const WrappedMember& member, bool had_finalized) {
   std::optional<int> status = member.exit_status;
   if (const std::optional<int> known = member.wait_status)
     status = WIFEXITED(*known) ? std::optional(WEXITSTATUS(*known)) : std::nullopt;
+  if (member.pid == quitter_ && (status || !member.wait_status)) status = 0;
   if (status != 0 && !member_failure_ && !killed()) member_failure_ = {status, had_finalized};
+  has_outlived_program_ |= status == 0 && member.pid == member_pid_;
 }
 
 void RankProcess::conclude_wrapped_member() {
@@ -224,9 +247,46 @@ void RankProcess::member_exited() {
   stage_ = Stage::kOutside;
   rejoin_ = Rejoin::kNever;
   if (!wait_status_) return;
-  kill_leftovers(*wait_status_);
+  // Whatever the rank has left is in its group, or else has most likely inherited its socket.
+  if (!has_succeeded_so_far() || family_.group == 0 || (!reports_ && ::kill(-family_.group, 0) != 0)) return finish();
+  leftovers_.emplace(family_, terms_, !reached_init_, now());
+  look_at_leftovers();
+}
+
+bool RankProcess::has_succeeded_so_far() {
+  if (wait_status_ != 0 || member_failure_) return false;
+  if (const std::optional<Predecessors::Failure> failure = predecessors_.failure(); failure && !killed())
+    member_failure_ = {failure->exit_status, false};
+  return !member_failure_;
+}
+
+void RankProcess::look_at_leftovers() {
+  if (killed()) {
+    unfinished_work_ = "was killed while processes that it had started were still running";
+    return finish();
+  }
+  const Leftovers::State state = leftovers_.value().look(tree_, now());
+  if (state == Leftovers::State::kAwaited)
+    return group_poller_.set(leftovers_->time_to_next_look(), [this] { look_at_leftovers(); });
+  read_reports();
+  if (state == Leftovers::State::kUnfinished)
+    unfinished_work_ = fmt::format(
+        "has exited, but its filter '{}' has not finished within HALYARD_STARTUP_TIMEOUT; have the script wait for it",
+        leftovers_->name());
+  if (predecessors_.is_any_left_running())
+    unfinished_work_ = "has exited while its program was still running; have its wrapper wait for that";
+  has_succeeded_so_far();
+  finish();
+}
+
+void RankProcess::finish() {
+  kill_leftovers(wait_status_.value());
   const ExitHandler on_exit = on_exit_;  // a copy, since it may destroy this object
-  on_exit(*this, *wait_status_);
+  on_exit(*this, wait_status_.value());
+}
+
+bool RankProcess::is_aborter_running() const {
+  return quitter_ != 0 && kernel_status_of(quitter_).value_or(KernelStatus{.state = 'Z'}).state != 'Z';
 }
 
 // The two steps give a launcher that was itself stopped one pass of its loop, in which to learn that the child
@@ -274,8 +334,8 @@ void RankProcess::exited(int wait_status) {
     wrapper_deadline_.set(kForSignalToLauncher, [this] {
       if (!expects_sigterm_) signal(SIGKILL);
     });
-  } else if (!member_ || !was_asked_to_end_) {  // or else the member has its grace, as it would with no wrapper
-    kill_leftovers(wait_status);
+  } else if (wait_status != 0 || (member_ && !has_exited(member_))) {
+    if (!member_ || !was_asked_to_end_) kill_leftovers(wait_status);  // or else it has its grace, as with no wrapper
   }
   wait_status_ = wait_status;
   if (!member_) member_exited();
@@ -284,7 +344,7 @@ void RankProcess::exited(int wait_status) {
 // A rank that succeeds may mean to leave a daemon in another group.
 void RankProcess::kill_leftovers(int wait_status) {
   if (family_.group == 0) return;
-  if (wait_status == 0 && !member_ && !member_failure_)
+  if (wait_status == 0 && !member_ && !member_failure_ && unfinished_work_.empty())
     ::kill(-family_.group, SIGKILL);
   else
     signal(SIGKILL);

@@ -10,6 +10,7 @@
 #include "bootstrap/control.h"
 #include "launcher/core/loop.h"
 #include "launcher/process/family.h"
+#include "launcher/process/leftovers.h"
 #include "launcher/process/predecessors.h"
 
 namespace halyard::launcher {
@@ -30,7 +31,8 @@ class RankProcess {
    protected:
     ~Listener() = default;
   };
-  // The child and the member have both exited. It may destroy the process.
+  // The child and the member have both exited, and what they have left is no longer awaited. It may destroy the
+  // process.
   using ExitHandler = std::function<void(RankProcess&, int wait_status)>;
 
   // Where the member is on its way through a job. It is outside before halyard_init and after halyard_finalize.
@@ -51,8 +53,8 @@ class RankProcess {
     bool is_final() const { return had_finalized && exit_status; }
   };
 
-  RankProcess(Loop& loop, ProcessTree& tree, Rank rank, const Family& family, Fd control, Listener& listener,
-              ExitHandler on_exit);
+  RankProcess(Loop& loop, ProcessTree& tree, Rank rank, const Family& family, const Leftovers::Terms& terms, Fd control,
+              Listener& listener, ExitHandler on_exit);
 
   Rank rank() const { return rank_; }
   pid_t pid() const { return pid_; }
@@ -120,6 +122,18 @@ class RankProcess {
   bool begins_second_job() const { return stage_ == Stage::kWaiting && member_has_finalized(); }
   std::optional<int> member_exit_status() const { return member_exit_status_; }  // if it has called exit
   const std::optional<MemberFailure>& member_failure() const { return member_failure_; }
+  bool has_open_loop() const { return open_loops_ > 0; }
+  // An earlier program of its script has left one, and had not finalized.
+  bool has_deserted_a_loop() const { return has_deserted_a_loop_; }
+  bool has_aborted_with_0() const { return quitter_ != 0; }
+  bool is_aborter_running() const;  // that one
+  bool is_wrapped() const { return (quitter_ != 0 ? quitter_ : member_pid_) != pid_; }
+  // The member of its latest job has exited with 0.
+  bool has_outlived_program() const { return has_outlived_program_; }
+  // What completes "rank 3 ...", if it has exited with 0, and some of its work has been killed since.
+  const std::string& unfinished_work() const { return unfinished_work_; }
+  // The name of any other process that it had left, and that has been killed.
+  std::string killed_leftover() const { return leftovers_ && unfinished_work_.empty() ? leftovers_->name() : ""; }
 
  private:
   // A member that is not the launcher's child.
@@ -140,6 +154,9 @@ class RankProcess {
   void ask_kernel_about_member();
   void poll_for_member_exit();
   void member_exited();
+  bool has_succeeded_so_far();
+  void look_at_leftovers();
+  void finish();
   void kill_leftovers(int wait_status);
   void poll_for_stop(Duration limit, bool was_stopped);
 
@@ -147,6 +164,7 @@ class RankProcess {
   ProcessTree& tree_;
   Rank rank_;
   Family family_;
+  const Leftovers::Terms terms_;
   pid_t pid_ = family_.group;
   pid_t member_pid_ = pid_;
   Listener& listener_;
@@ -161,6 +179,8 @@ class RankProcess {
   Predecessors predecessors_;
   std::optional<MemberFailure> member_failure_;
   std::optional<int> wait_status_;
+  std::optional<Leftovers> leftovers_;
+  std::string unfinished_work_;
 
   Timer killer_{loop_};
   Timer deadline_timer_{loop_};
@@ -183,6 +203,10 @@ class RankProcess {
   Rejoin rejoin_ = Rejoin::kNever;
   Report application_;
   pid_t finalized_pid_ = 0;
+  pid_t quitter_ = 0;  // the process that has aborted with 0
+  uint64_t open_loops_ = 0;
+  bool has_deserted_a_loop_ = false;
+  bool has_outlived_program_ = false;
   std::set<uint64_t> loop_threads_;
   uint64_t stands_for_ = 0;
   uint64_t held_up_by_ = 0;

@@ -12,7 +12,8 @@ namespace halyard::launcher {
 
 class Signals {
  public:
-  static constexpr std::array kCaught{SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGPIPE};
+  // In this order, since a rank may have exited for a signal that has come to the launcher too.
+  static constexpr std::array kCaught{SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGCHLD, SIGUSR1, SIGUSR2, SIGTSTP, SIGPIPE};
 
   // From now on these signals reach the calling thread only while there is a Signals.
   static void hold_back();

@@ -152,7 +152,7 @@ std::vector<Spawned> Spawner::spawn(std::span<const Rank> ranks, int input, cons
     const uint16_t port = reserved_.contains(rank) ? reserved_[rank].port : 0;
     const ChildResources& its = resources.emplace_back(rank, terminals_, environment_, task, pmix, port);
     const Rank seat = task ? task->slots.at(rank) : rank;
-    if (has_several_ranks_) name_control_socket(its.control.ours);
+    name_control_socket(its.control.ours, has_several_ranks_);
     for (const Pipe* stream : {&its.out, &its.error}) LoneRanks::mark_stream(stream->read, has_several_ranks_);
     spawned.push_back(
         {rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours), new_mark()});

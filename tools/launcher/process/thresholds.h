@@ -23,6 +23,12 @@ constexpr Duration kVerdictHeadStartInInit = 400ms;  // nobody observes a rank t
 constexpr Duration kStopCheck = 250ms;
 // The same for whether the processes that a signalled wrapper has left are still running.
 constexpr Duration kGroupCheck = 50ms;
+// Those that a rank has left are idle once none has used more than one part in so many of a core, for so long.
+constexpr int kLeastShareOfWork = 10;
+constexpr Duration kIdleLeftover = 100ms;
+constexpr Duration kFirstLookAtLeftovers = 2ms;
+// A task's time is counted at this interval, so that a suspension counts for no more than two.
+constexpr Duration kTaskTimeCheck = 250ms;
 // Time for a wrapper whose member has failed to exit too, and so to give the status.
 constexpr Duration kForWrapperToExit = 2s;
 // So many programs of one rank are watched at once before any joins. Each takes a descriptor.

@@ -73,9 +73,9 @@ int Writer::error() {
   return state_->error;
 }
 
-uint64_t Writer::lost_until() {
+uint64_t Writer::lost_until(Stream stream) {
   const std::lock_guard lock(state_->mutex);
-  return state_->lost_until;
+  return state_->lost_until[stream];
 }
 
 // Each pass writes what was queued when it began, so that output which never pauses puts off no sync.
@@ -95,11 +95,11 @@ void Writer::run(State& state) {
       state.queued_bytes -= piece.second.size();
       state.taken += piece.second.size();
       state.has_unsynced_results |= piece.first == Stream::kOut;
-      state.note(error);
+      state.note(piece.first, error);
     }
     if (state.closing) return;
     if (state.synced >= state.to_sync) continue;
-    if (std::exchange(state.has_unsynced_results, false)) state.note(unlocked(sync_standard_output));
+    if (std::exchange(state.has_unsynced_results, false)) state.note(Stream::kOut, unlocked(sync_standard_output));
     state.synced = state.taken;
   }
 }

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -22,8 +23,8 @@ class Writer {
   void sync();
   uint64_t synced_until();  // how many bytes had been given, up to the end of the latest sync
   size_t backlog();
-  int error();            // the errno of the latest write that failed
-  uint64_t lost_until();  // how many bytes had been given, up to the end of that write
+  int error();                         // the errno of the latest write that failed
+  uint64_t lost_until(Stream stream);  // how many bytes had been given, up to the end of the latest such to it
 
  private:
   // The thread shares it, since one that is stuck in a write is left behind.
@@ -38,10 +39,10 @@ class Writer {
     bool has_unsynced_results = false;
     bool closing = false;
     int error = 0;
-    uint64_t lost_until = 0;
+    std::map<Stream, uint64_t> lost_until;
 
-    void note(int failure) {
-      if (failure != 0) error = failure, lost_until = taken;
+    void note(Stream stream, int failure) {
+      if (failure != 0) error = failure, lost_until[stream] = taken;
     }
   };
 

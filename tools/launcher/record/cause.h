@@ -37,6 +37,7 @@ struct Cause {
   HALYARD_FIELDS(kind, rank, host, other_host, exit_status, text, at_checkpoint)
 
   bool is_final() const { return kind >= Kind::kFatal; }
+  bool is_abort_with_0() const { return kind == Kind::kAbort && exit_status == 0; }
   bool is_programs_error() const { return kind == Kind::kExit && exit_status != 128 + SIGKILL; }
 };
 

@@ -1,5 +1,7 @@
 #include "launcher/record/change.h"
 
+#include <fmt/format.h>
+
 #include <map>
 
 #include "bootstrap/launcher_page.h"
@@ -95,6 +97,8 @@ void carry_out(Record& record, const TaskEnding& ending) {
   if (ending.cause.exit_status == 0) {
     record.note_progress(ending.task);
     record.tasks.done.add(ending.task);
+    if (ending.is_in_doubt) record.tasks.marks.in_doubt.add(ending.task);
+    if (ending.has_own_inputs) record.tasks.marks.with_own_inputs.add(ending.task);
   } else {
     record.tasks.failed.add(ending.task);
     add_to_latest(record.tasks.failures, ending);
@@ -127,6 +131,11 @@ void carry_out(Record& record, const NoteDoubt& change) { record.doubt = change.
 
 void carry_out(Record& record, const End& change) {
   record.ending = change.cause;
+  if (!record.tasks.marks.of(record.tasks.inherited).in_doubt.empty())
+    record.doubt = fmt::format(
+        "the work is done, but restarts may have spoilt files of these tasks: {}; the jobs that did them have named "
+        "the files, and --redo does them again",
+        record.tasks.marks.of(record.tasks.done).in_doubt.text());
   if (change.cause.exit_status != 0 || record.doubt.empty()) return;
   record.ending->exit_status = kFileInDoubtStatus;
   record.ending->text = record.doubt;

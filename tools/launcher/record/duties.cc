@@ -22,6 +22,8 @@ Duties::Order Duties::review(const Record& record, const Facts& facts) {
   report_.standstill = is_running ? facts.standstill : std::nullopt;
   report_.still_groups = is_running ? facts.still_groups : decltype(facts.still_groups)();
   report_.outwaited = facts.outwaited;
+  report_.is_in_doubt = facts.is_in_doubt;
+  report_.has_own_inputs = facts.has_own_inputs;
   report_.move = world ? world->move : 0;
   report_.readiness = is_running || report_.works_apart ? facts.readiness : WorldReport::Readiness::kIdle;
   return order;

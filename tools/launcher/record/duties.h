@@ -36,6 +36,8 @@ class Duties {
     std::optional<Standstill> standstill{};
     std::map<uint64_t, StillGroup> still_groups{};
     std::map<Incarnation, Outwaited> outwaited{};
+    bool is_in_doubt = false;
+    bool has_own_inputs = false;
   };
 
   Duties(Token self, WorldId world) : self_(self), report_{.world = world} {}
@@ -54,6 +56,11 @@ class Duties {
   void note_overdue();
   void note_lack_of_memory() { report_.lacked_memory |= report_.incarnation == started_; }
   void note_silence() { report_.has_missed_a_host |= report_.incarnation == started_; }
+
+  // This one is about the incarnation that is placed here, even if it was never started.
+  void note_settlement(const Cause& cause) {
+    if (!report_.settlement) report_.settlement = cause;
+  }
 
   State state() const { return state_; }
   // Null if the world is not placed here, has no process here, and awaits no host that was lost beside this one.

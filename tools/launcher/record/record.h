@@ -92,6 +92,8 @@ struct World {
                  restarts_in_a_row, losses_in_a_row, unresumed, progressed_in, failed_starts, finished)
 
   bool is_open(Incarnation which) const { return !closed && which == incarnation; }
+  // It succeeds once every host has given a good WorldReport::settlement, and is never opened again.
+  bool is_aborted_with_0() const { return closed && cause.is_abort_with_0(); }
   bool uses(Token host) const { return std::ranges::count(placement, host, &Share::host) > 0; }
   bool waits() const { return placement.empty(); }
   // Whether a restart that ends for that reason has failed on `why.host`, before it had saved anything.

@@ -93,9 +93,13 @@ struct WorldReport {
   bool lacked_memory = false;     // for a snapshot, a part or a shard
   std::optional<Standstill> standstill;
   std::map<uint64_t, StillGroup> still_groups{};  // by their digests
+  std::optional<Cause>
+      settlement{};          // after an abort with 0: its ranks have gone, and this has 0 if their work is done
+  bool is_in_doubt = false;  // these two are as in TaskMarks, and are of any incarnation
+  bool has_own_inputs = false;
   HALYARD_FIELDS(world, incarnation, oldest_process, phase, progress, watched, congested, waits_in_init, is_overdue,
                  move, readiness, failure, has_missed_a_host, outwaited, works_apart, computes, keeps_local_file,
-                 lacked_memory, standstill, still_groups)
+                 lacked_memory, standstill, still_groups, settlement, is_in_doubt, has_own_inputs)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
   bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }

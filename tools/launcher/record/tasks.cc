@@ -3,9 +3,16 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <array>
 #include <utility>
 
 namespace halyard::launcher::record {
+namespace {
+
+constexpr std::array kMarks{&TaskMarks::in_doubt, &TaskMarks::with_own_inputs, &TaskMarks::without_inputs,
+                            &TaskMarks::checked, &TaskMarks::changed};
+
+}  // namespace
 
 void TaskSet::add(WorldId first, WorldId end) {
   if (first >= end) return;
@@ -80,7 +87,29 @@ uint64_t Redos::latest_date_of(WorldId task) const {
   return latest;
 }
 
+void TaskMarks::add(const TaskMarks& others) {
+  for (const auto mark : kMarks) (this->*mark).add(others.*mark);
+}
+
+TaskMarks TaskMarks::without(const TaskSet& tasks) const {
+  TaskMarks rest;
+  for (const auto mark : kMarks) rest.*mark = (this->*mark).without(tasks);
+  return rest;
+}
+
+TaskMarks TaskMarks::of(const TaskSet& tasks) const {
+  TaskSet all;
+  all.add(0, TaskSet::kNoEnd);
+  return without(all.without(tasks));
+}
+
+bool TaskMarks::includes(const TaskMarks& others) const {
+  return std::ranges::all_of(kMarks, [&](const auto mark) { return (this->*mark).includes(others.*mark); });
+}
+
 void DoneTasks::add(const DoneTasks& others) {
+  marks = marks.without(others.redos.unknown_to(redos));
+  marks.add(others.marks.without(redos.unknown_to(others.redos)));
   done = since(others.redos);
   done.add(others.since(redos));
   redos.add(others.redos);
@@ -102,7 +131,12 @@ DoneTasks Tasks::news_in(const DoneTasks& found) const {
   TaskSet settled;
   settled.add(0, next);
   TaskSet news = found.since(redos).without(settled.without(reopened));
-  return ever_done().includes(news) ? DoneTasks() : DoneTasks{std::move(news), found.redos};
+  TaskSet of_earlier_jobs = inherited;
+  of_earlier_jobs.add(done_beyond);
+  of_earlier_jobs.add(news);
+  TaskMarks more = found.marks.without(redos.unknown_to(found.redos)).of(of_earlier_jobs);
+  if (ever_done().includes(news) && marks.includes(more)) return {};
+  return {std::move(news), found.redos, std::move(more)};
 }
 
 void Tasks::take_up(const DoneTasks& news) {
@@ -111,10 +145,13 @@ void Tasks::take_up(const DoneTasks& news) {
   inherited = inherited.without(undone);
   done = done.without(undone);
   done_beyond = done_beyond.without(redone);
+  marks = marks.of(ever_done());
   reopened.add(undone.within(0, next));
   redos.add(news.redos);
 
-  const TaskSet found = news_in(news).done;
+  const DoneTasks rest = news_in(news);
+  const TaskSet& found = rest.done;
+  marks.add(rest.marks);
   inherited.add(found.within(0, count));
   done.add(inherited);
   done_beyond.add(found.within(count, TaskSet::kNoEnd));

@@ -49,15 +49,34 @@ struct Redos {
   bool operator==(const Redos&) const = default;
 };
 
+// What is known of some done tasks. A redo takes it all back.
+struct TaskMarks {
+  // These two are kept with the list of done tasks.
+  TaskSet in_doubt;         // a restart may have spoilt a file
+  TaskSet with_own_inputs;  // the program has declared some
+  // These are what the hosts of one job have found, of earlier jobs' tasks.
+  TaskSet without_inputs;  // the survey had declared none
+  TaskSet checked;         // their own inputs are the same
+  TaskSet changed;
+  HALYARD_FIELDS(in_doubt, with_own_inputs, without_inputs, checked, changed)
+
+  void add(const TaskMarks& others);
+  TaskMarks without(const TaskSet& tasks) const;
+  TaskMarks of(const TaskSet& tasks) const;
+  bool includes(const TaskMarks& others) const;
+  bool operator==(const TaskMarks&) const = default;
+};
+
 // Each of these tasks has been done since all of those redos. The list says nothing of a task whose redo it has missed.
 struct DoneTasks {
   TaskSet done;
   Redos redos{};
-  HALYARD_FIELDS(done, redos)
+  TaskMarks marks{};
+  HALYARD_FIELDS(done, redos, marks)
 
   TaskSet since(const Redos& known) const { return done.without(known.unknown_to(redos)); }
   void add(const DoneTasks& others);
-  bool empty() const { return done.empty() && redos.by_date.empty(); }
+  bool empty() const { return done.empty() && redos.by_date.empty() && marks == TaskMarks(); }
   bool operator==(const DoneTasks&) const = default;
 };
 
@@ -65,7 +84,9 @@ struct DoneTasks {
 struct TaskEnding {
   WorldId task = 0;
   Cause cause;
-  HALYARD_FIELDS(task, cause)
+  bool is_in_doubt = false;  // these two are as in TaskMarks
+  bool has_own_inputs = false;
+  HALYARD_FIELDS(task, cause, is_in_doubt, has_own_inputs)
 };
 
 struct Tasks {
@@ -80,7 +101,9 @@ struct Tasks {
   TaskSet reopened;                  // before `next`, but yet to begin, since a redo has come to light
   Redos redos;
   bool has_own_redo = false;  // this job's is among those
-  HALYARD_FIELDS(count, ranks, next, done, failed, failures, done_beyond, inherited, reopened, redos, has_own_redo)
+  TaskMarks marks;
+  HALYARD_FIELDS(count, ranks, next, done, failed, failures, done_beyond, inherited, reopened, redos, has_own_redo,
+                 marks)
 
   // The first from that one on that is yet to begin, or at least `count`.
   WorldId first_unbegun(WorldId from) const;

@@ -20,16 +20,18 @@ struct LedgerPage {
   CommandIdentity command{};  // it follows the fields; an upgraded file may name none
   // As in Survey. It comes next, unless the file has been upgraded; a reader ignores whatever comes after it.
   std::optional<std::string> links{};
-  record::Redos redos{};     // they follow the links, unless the file is too old
-  archive::Inputs inputs{};  // and so do these
+  record::Redos redos{};      // they follow the links, unless the file is too old
+  archive::Inputs inputs{};   // and so do these
+  record::TaskMarks marks{};  // the two that are kept come last, unless the file is too old
   HALYARD_FIELDS(format, work, done)
 
-  record::DoneTasks tasks() const { return {done, redos}; }
+  record::DoneTasks tasks() const { return {done, redos, marks}; }
   void add(const record::DoneTasks& more) {
     record::DoneTasks all = tasks();
     all.add(more);
     done = std::move(all.done);
     redos = std::move(all.redos);
+    marks = std::move(all.marks);
   }
 
   // For notes of the same work.
@@ -59,6 +61,9 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   if (!body.empty()) encoding::take(body, page.links.emplace());
   if (!body.empty()) encoding::take(body, page.redos);
   page.inputs = archive::decode_inputs(body);
+  body = body.subspan(std::min(body.size(), archive::encode_inputs(page.inputs).size()));
+  if (!body.empty()) encoding::take(body, page.marks.in_doubt);
+  if (!body.empty()) encoding::take(body, page.marks.with_own_inputs);
   return page;
 }
 
@@ -124,13 +129,13 @@ struct TaskLedger::State {
   std::map<std::string, LedgerPage> doubted;  // by their files' names
   std::vector<SameWork> followed;             // to be noted for the machines that are away
   uint64_t serial = 0;
-  bool has_unchecked_tasks = false;
 
   std::mutex mutex;  // for the rest
   std::condition_variable changed;
   std::optional<record::DoneTasks> wanted;
   std::optional<record::DoneTasks> written;  // or the write has failed
   record::DoneTasks synced;
+  std::vector<TaskInputNote> input_notes;  // yet to be written
   std::vector<std::string> warnings;
   std::string last_error;
   bool closing = false;
@@ -146,8 +151,9 @@ struct TaskLedger::State {
   }
 
   void take_up(const std::string& name, const LedgerPage& earlier) {
-    page.add({earlier.done.without(survey.redone), earlier.redos});
-    has_unchecked_tasks |= earlier.done != record::TaskSet() && earlier.inputs.empty() && !survey.has_no_input;
+    record::TaskMarks marks = earlier.marks;
+    if (earlier.inputs.empty() && !survey.has_no_input) marks.without_inputs = earlier.done;
+    page.add({earlier.done.without(survey.redone), earlier.redos, marks.without(survey.redone)});
     covered.push_back(name);
   }
 
@@ -180,6 +186,20 @@ struct TaskLedger::State {
     for (const auto& [name, earlier] : std::exchange(doubted, {})) take_up(name, earlier);
   }
 
+  void check_inputs_of_tasks() try {
+    TaskInputFindings findings = check_task_inputs(directory, page.tasks());
+    page.marks.checked.add(findings.checked);
+    (survey.is_same_work ? page.marks.checked : page.marks.changed).add(findings.changed);
+    if (survey.is_same_work) input_notes = std::move(findings.renewed);
+    if (!findings.first_change.empty())
+      warnings.push_back(survey.is_same_work
+                             ? fmt::format("warning: {}; HALYARD_SAME_WORK lets it stand", findings.first_change)
+                             : findings.first_change);
+  } catch (const std::system_error& error) {
+    fail(HALYARD_NO_RESOURCES, "cannot read from {} what inputs the done tasks had: {}", directory.string(),
+         error.what());
+  }
+
   void read(const std::string& name) {
     const Fd file = archive::open_if_there(directory / name);
     if (!file) return;
@@ -200,7 +220,8 @@ struct TaskLedger::State {
   }
 
   // Returns what went wrong, if anything.
-  std::string write_page() try {
+  std::string write_page(const std::vector<TaskInputNote>& notes) try {
+    for (const TaskInputNote& note : notes) write_task_input_note(directory, note);
     const Folder folder = Folder::reach(directory);
     const std::string name = fmt::format("{}{:016x}-{}", kLedgerPrefix, self, ++serial);
     const std::string unfinished = name + std::string(kUnfinishedEnding);
@@ -209,6 +230,8 @@ struct TaskLedger::State {
     encoding::put(body, survey.links);
     encoding::put(body, page.redos);
     std::ranges::copy(archive::encode_inputs(page.inputs), std::back_inserter(body));
+    encoding::put(body, page.marks.in_doubt);
+    encoding::put(body, page.marks.with_own_inputs);
     const uint64_t checksum = digest(body);
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
     require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));
@@ -229,9 +252,10 @@ struct TaskLedger::State {
       changed.wait(lock, [&] { return closing || wanted != written; });
       if (closing) return;
       const record::DoneTasks taken = wanted.value_or(record::DoneTasks());
+      const std::vector<TaskInputNote> notes = std::exchange(input_notes, {});
       lock.unlock();
       page.add(taken);
-      const std::string error = write_page();
+      const std::string error = write_page(notes);
       lock.lock();
       written = taken;
       if (error.empty()) synced = page.tasks();
@@ -260,6 +284,7 @@ TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const
     fail(HALYARD_NO_RESOURCES, "cannot read from {} which tasks are done: {}", directory.string(), error.what());
   }
   if (survey.is_same_work || !survey.may_doubt) state_->settle({});
+  state_->check_inputs_of_tasks();
   found_ = state_->synced = state_->page.tasks();
   thread_ = start_thread("halyard-ledger", [state = state_] { state->run(); });
 }
@@ -272,13 +297,13 @@ TaskLedger::~TaskLedger() {
 }
 
 bool TaskLedger::has_doubts() const { return !state_->doubted.empty(); }
-bool TaskLedger::has_unchecked_tasks() const { return state_->has_unchecked_tasks; }
 
 // The thread has had nothing to write.
 void TaskLedger::settle(std::span<const SameWork> known) {
   const std::lock_guard lock(state_->mutex);
   HALYARD_ASSERT(!state_->wanted);
   state_->settle(known);
+  state_->check_inputs_of_tasks();
   found_ = state_->synced = state_->page.tasks();
 }
 
@@ -287,6 +312,11 @@ void TaskLedger::write(const record::DoneTasks& done) {
   state_->wanted = done;
   if (!state_->last_error.empty()) state_->written.reset();  // so that it is tried again
   state_->changed.notify_all();
+}
+
+void TaskLedger::note_inputs(TaskInputNote note) {
+  const std::lock_guard lock(state_->mutex);
+  state_->input_notes.push_back(std::move(note));
 }
 
 bool TaskLedger::is_writing() const {

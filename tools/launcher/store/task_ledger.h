@@ -10,6 +10,7 @@
 #include "base/command.h"
 #include "base/threads.h"
 #include "launcher/record/tasks.h"
+#include "launcher/store/task_input_notes.h"
 
 namespace halyard::launcher::store {
 
@@ -44,8 +45,8 @@ class TaskLedger {
   void settle(std::span<const SameWork> known);
 
   const record::DoneTasks& found() const { return found_; }
-  // Some of those were done on inputs that were not declared.
-  bool has_unchecked_tasks() const;
+  // It goes to the disk ahead of the next list.
+  void note_inputs(TaskInputNote note);
   // A thread writes it, with all that was found, even if it is empty. One that fails is tried again with the next.
   void write(const record::DoneTasks& done);
   bool is_writing() const;

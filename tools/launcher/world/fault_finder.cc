@@ -213,50 +213,99 @@ void FaultFinder::on_core_dump(RankProcess& process) {
   judge(blame(Cause::Kind::kExit, process, account), true);
 }
 
-std::optional<FaultFinder::Account> FaultFinder::explain_exit(const RankProcess& process, int wait_status,
-                                                              PmiServer::Use pmi) {
+FaultFinder::Account FaultFinder::explain_exit(const RankProcess& process, int wait_status) {
   if (const int signal = process.core_signal(); signal != 0)
-    return Account{"was killed by " + signal_name(signal), 128 + signal};
+    return {"was killed by " + signal_name(signal), 128 + signal};
   // The launcher kills a wrapper that outlives its member, and the wrapper's own status then says nothing.
   if (const auto& hidden = process.member_failure(); hidden && (wait_status == 0 || process.killed()))
-    return Account{describe_member_failure(*hidden, wait_status == 0), hidden->exit_status.value_or(1)};
-  if (wait_status != 0) return Account{describe_exit(wait_status), process.killed() ? 1 : exit_status_of(wait_status)};
-  if (pmi == PmiServer::Use::kUnfinished) return Account{"exited without finalizing"};
-  return std::nullopt;
+    return {describe_member_failure(*hidden, wait_status == 0), hidden->exit_status.value_or(1)};
+  if (wait_status != 0) return {describe_exit(wait_status), process.killed() ? 1 : exit_status_of(wait_status)};
+  if (!process.unfinished_work().empty()) return {process.unfinished_work()};
+  return {"exited without finalizing"};
+}
+
+RankFacts FaultFinder::facts_of(const RankProcess& process) const {
+  return {.has_hidden_failure = process.member_failure() || process.core_signal() != 0,
+          .was_cut_short = !process.unfinished_work().empty(),
+          .is_out_of_job = is_at_fault(process.rank()) || process.rank() == mpi_aborter_,
+          .ran_alone = process.ran_alone() && start_.world.ranks > 1,
+          .keeps_checkpoints = process.keeps_checkpoints(),
+          .has_open_loop = process.has_open_loop() || process.has_deserted_a_loop(),
+          .has_finalized = process.has_finalized() && !process.has_deserted_a_loop(),
+          .has_aborted_with_0 = process.has_aborted_with_0(),
+          .is_wrapped = process.is_wrapped(),
+          .has_outlived_program = process.has_outlived_program()};
 }
 
 bool FaultFinder::on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) {
+  using enum RankFacts::Status;
   const Rank rank = process.rank();
-  const std::optional<Account> account = explain_exit(process, wait_status, pmi);
-  const bool was_killed = died_of_signal(process, wait_status);
-  if (notice_) {
-    find({Cause::Kind::kMove, rank, host_.token, kNoToken, notice_->exit_status, notice_->text});
-  } else if (is_at_fault(rank) || rank == mpi_aborter_) {
-    return false;
-  } else if (process.was_killed_by_guard() && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL) {
-    find({.kind = Cause::Kind::kConsequence,
-          .host = host_.token,
-          .text = name_of_host(start_.index) + " lost touch with the job"});
-  } else if (account && start_.can_restart && refused_.contains(rank) && (!was_killed || process.killed()) &&
-             account->exit_status != kRestartExitStatus) {
-    find(blame(
-        Cause::Kind::kAbort, process,
-        {account->words + ", after a mistake with a checkpoint that a restart could hide", account->exit_status}));
-  } else if (account) {
-    // A restart would only repeat work that was finished, and end in the same way.
-    const std::optional<RankProcess::MemberFailure>& hidden = process.member_failure();
-    const bool is_fatal = (hidden ? hidden->is_final() : process.member_has_finalized() && !was_killed) &&
-                          pmi != PmiServer::Use::kUnfinished;
-    judge(blame(is_fatal ? Cause::Kind::kFatal : Cause::Kind::kExit, process, *account),
-          was_killed && !process.killed());
-  } else if (process.ran_alone() && start_.world.ranks > 1) {
-    find(blame(Cause::Kind::kFatal, process,
-               {"ran as a job of one, since its wrapper did not pass the environment on"}));
-  } else {
-    if (held_back_ && held_back_->rank == rank) find(*held_back_);
-    return true;
+  RankFacts facts = facts_of(process);
+  facts.status = wait_status == 0 ? kZero : WIFSIGNALED(wait_status) ? kSignal : kError;
+  facts.is_mpi_unfinished = pmi == PmiServer::Use::kUnfinished;
+  const Shortfall shortfall = tally_.on_exit(rank, facts);
+  if (tally_.spoiler() == rank) {
+    Account account = explain_exit(process, wait_status);
+    if (process.killed() && !facts.has_hidden_failure) account.words = "did not exit in time";
+    account.words += " after the abort with status 0";
+    spoilt_abort_ = shortfall == Shortfall::kNotice ? notice_ : blame(Cause::Kind::kFatal, process, account);
   }
-  return false;
+  switch (shortfall) {
+    case Shortfall::kNone:
+      if (held_back_ && held_back_->rank == rank) find(*held_back_);
+      break;
+    case Shortfall::kNotice:
+      yield_to_notice(rank);
+      break;
+    case Shortfall::kOutOfJob:
+      break;
+    case Shortfall::kStatus:
+    case Shortfall::kMpiUnfinished:
+      on_bad_exit(process, wait_status, pmi);
+      break;
+    case Shortfall::kCutShort:
+      judge(blame(process.killed() ? Cause::Kind::kConsequence : Cause::Kind::kFatal, process,
+                  {process.unfinished_work()}),
+            false);
+      break;
+    case Shortfall::kOpenLoop:
+      judge(blame(Cause::Kind::kExit, process, {"exited without finalizing, in the middle of a checkpoint loop"}),
+            false);
+      break;
+    case Shortfall::kRanAlone:
+      find(blame(Cause::Kind::kFatal, process,
+                 {"ran as a job of one, since its wrapper did not pass the environment on"}));
+      break;
+  }
+  return shortfall == Shortfall::kNone;
+}
+
+void FaultFinder::on_bad_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) {
+  const Account account = explain_exit(process, wait_status);
+  const bool was_killed = died_of_signal(process, wait_status);
+  if (process.was_killed_by_guard() && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL)
+    return find({.kind = Cause::Kind::kConsequence,
+                 .host = host_.token,
+                 .text = name_of_host(start_.index) + " lost touch with the job"});
+  if (start_.can_restart && refused_.contains(process.rank()) && (!was_killed || process.killed()) &&
+      account.exit_status != kRestartExitStatus)
+    return find(
+        blame(Cause::Kind::kAbort, process,
+              {account.words + ", after a mistake with a checkpoint that a restart could hide", account.exit_status}));
+  // A restart would only repeat work that was finished, and end in the same way.
+  const std::optional<RankProcess::MemberFailure>& hidden = process.member_failure();
+  const bool is_fatal = (hidden ? hidden->is_final() : process.member_has_finalized() && !was_killed) &&
+                        pmi != PmiServer::Use::kUnfinished;
+  judge(blame(is_fatal ? Cause::Kind::kFatal : Cause::Kind::kExit, process, account), was_killed && !process.killed());
+}
+
+void FaultFinder::on_notice(const Cause& notice) {
+  notice_ = notice;
+  tally_.on_notice();
+}
+
+void FaultFinder::yield_to_notice(Rank rank) {
+  find({Cause::Kind::kMove, rank, host_.token, kNoToken, notice_.exit_status, notice_.text});
 }
 
 // A consequence is held back while the rank that it blames may still turn out to have a bad status of its own.
@@ -297,10 +346,6 @@ void FaultFinder::on_input_unavailable() {
   find(fault);
 }
 
-void FaultFinder::on_output_lost() {
-  find({.kind = Cause::Kind::kFatal, .host = host_.token, .text = host_.output.loss()});
-}
-
 void FaultFinder::on_task_timeout() {
   find({.kind = Cause::Kind::kFatal,
         .text = fmt::format("it has run for longer than its --task-timeout of {:g} s",
@@ -309,6 +354,9 @@ void FaultFinder::on_task_timeout() {
 
 void FaultFinder::on_abort(Rank rank, int exit_status) {
   const int visible = visible_status(exit_status);
+  const RankProcess* caller = ranks_.find(rank);
+  if (visible == 0 && tally_.may_yield_to_notice(caller ? facts_of(*caller) : RankFacts()))
+    return yield_to_notice(rank);
   was_aborted_ = true;
   if (is_at_fault(rank)) return;
   judge(blame(Cause::Kind::kAbort, rank, {fmt::format("aborted the job with status {}", exit_status), visible}), false);
@@ -371,6 +419,7 @@ void FaultFinder::on_awaited_in_vain(Rank rank) {
 void FaultFinder::on_closed(const Cause& cause) {
   if (cause.exit_status != 0 && cause.kind != Cause::Kind::kMove) write_trace();
   is_closed_ = true;
+  tally_.on_closed(cause.is_abort_with_0());
   const bool is_explained = cause.kind > Cause::Kind::kConsequence && cause.kind <= Cause::Kind::kExit;
   const auto is_waited_for = [&](const RankProcess& process) {  // until its stop is a long one
     return (is_explained || process.is_in_short_stop() || process.rejoin() != RankProcess::Rejoin::kNever) &&

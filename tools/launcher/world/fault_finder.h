@@ -5,6 +5,7 @@
 
 #include "launcher/record/duties.h"
 #include "launcher/world/admission.h"
+#include "launcher/world/tally.h"
 
 namespace halyard::launcher {
 
@@ -25,7 +26,6 @@ class FaultFinder {
   void on_start_failed(Rank rank, std::string_view reason);
   void on_pmix_lost(Rank rank, std::string_view reason);
   void on_input_unavailable();
-  void on_output_lost();
   void on_task_timeout();
   void on_abort(Rank rank, int exit_status);
   void on_mpi_abort(Rank rank, int exit_status);
@@ -36,8 +36,14 @@ class FaultFinder {
   void on_awaited_in_vain(Rank rank);
   // The ranks are about to be told that the incarnation is over.
   void on_closed(const Cause& cause);
-  // They have been sent the signal of a notice, so however they now end, their work is not done.
-  void on_signalled(const Cause& notice) { notice_ = notice; }
+  void on_notice(const Cause& notice);
+  // They have been sent its signal, so however they now end, their work is not done.
+  void on_signalled() { tally_.on_notice_passed_on(); }
+
+  const Tally& tally() const { return tally_; }
+  // The account of Tally::spoiler.
+  const Cause& spoilt_abort() const { return spoilt_abort_; }
+  RankFacts facts_of(const RankProcess& process) const;
 
   // No rank here has heard of a failure.
   bool is_calm() const { return witnesses_.empty() && !is_closed_; }
@@ -62,7 +68,9 @@ class FaultFinder {
     int exit_status = 1;
   };
 
-  static std::optional<Account> explain_exit(const RankProcess& process, int wait_status, PmiServer::Use pmi);
+  static Account explain_exit(const RankProcess& process, int wait_status);
+  void on_bad_exit(RankProcess& process, int wait_status, PmiServer::Use pmi);
+  void yield_to_notice(Rank rank);
   void on_verdict(RankProcess& witness, const Verdict& verdict);
   void on_eviction(Rank witness, const Eviction& eviction);
   void on_evicted(RankProcess& process, const Verdict& reason);
@@ -85,7 +93,9 @@ class FaultFinder {
   std::set<Rank> refused_;  // they have reported kMustNotRestart
   std::map<Rank, Timer> resigned_;
   std::set<Rank> unwatched_;  // by the other ranks
-  std::optional<Cause> notice_;
+  Tally tally_{start_.ranks.size()};
+  Cause spoilt_abort_;
+  Cause notice_;
   std::optional<Cause> held_back_;
   Timer hold_{host_.loop};
   Rank mpi_aborter_ = kNoRank;  // until it is believed

@@ -5,6 +5,7 @@
 
 #include "bootstrap/launcher_page.h"
 #include "launcher/host/host.h"
+#include "launcher/process/output_filters.h"
 
 namespace halyard::launcher {
 
@@ -21,6 +22,8 @@ class OutputRounds {
 
  private:
   void begin();
+  bool has_passed_filters();
+  void note_what_is_written();
   bool is_delivered();
   bool pass_unfinished_lines();
 
@@ -31,7 +34,9 @@ class OutputRounds {
   const uint64_t start_of_output_ = host_.output.bytes_queued();
   bool is_wanted_ = false;
   bool has_printed_ = false;
+  bool is_in_filters_ = false;  // what the latest round covers
   Time begun_at_{};
+  std::map<Rank, OutputFilters> filters_;
   std::map<Output::Key, uint64_t> set_up_;            // bytes from before the rank joined
   std::map<Output::Key, uint64_t> written_;           // as of the latest round
   std::optional<Output::Mark> end_ = Output::Mark();  // once all that has been read

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "archive/durable_files.h"
 #include "bootstrap/store_protocol.h"
 #include "launcher/planner/room.h"
 #include "launcher/process/thresholds.h"
@@ -88,7 +89,8 @@ WorldPart::WorldPart(const Host& host, record::WorldId id, const record::Tasks& 
       vigil_(host.settings.failure_timeout, host.options.tasks > 0),
       ranks_(host.loop, host.processes, host.settings, *this,
              host.options.tasks > 0 ? std::optional(local_task(id, tasks)) : std::nullopt),
-      began_(now) {}
+      began_(now),
+      inputs_{.redone_at = tasks.redos.latest_date_of(id)} {}
 
 WorldPart::Run::Run(WorldPart& part, Start its_start, Time now)
     : start(std::move(its_start)),
@@ -99,9 +101,9 @@ WorldPart::Run::Run(WorldPart& part, Start its_start, Time now)
       shortages(part.host_.store.count_shortages()),
       rejoining(part.host_.loop),
       time_limit(part.host_.loop),
-      start_of_output(part.host_.output.bytes_queued()),
       times(part.host_.settings.failure_timeout, part.host_.settings.grace, now),
-      contacts(now) {}
+      contacts(now),
+      disturbances(part.host_.input_watch.findings().disturbances) {}
 
 void WorldPart::update(const Record& record, const Circumstances& circumstances, Time now) {
   const record::World& world = world_in(record, id_);
@@ -116,6 +118,7 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances,
     tell_of_cut(record, circumstances, now);
     follow_orders(record, circumstances, now);
   }
+  if (world.is_aborted_with_0() && world.uses(host_.token)) settle_abort_with_0(world);
   if (run_ && record.failure) run_->admission.page().move = record.ending ? 0 : world.move;
   if (run_ && !run_->start.can_restart && record.ending && record.ending->kind == Cause::Kind::kMove)
     run_->admission.page().ended_by_move = 1;
@@ -172,7 +175,7 @@ bool WorldPart::has_processes() const {
 }
 
 RunTimes::Ranks WorldPart::state_of_ranks() const {
-  const bool are_whole = ranks_.processes().size() + run_->ended_well == run_->start.ranks.size();
+  const bool are_whole = ranks_.processes().size() + run_->ended_well() == run_->start.ranks.size();
   // Survivors count on each rank's own lease, which only its log shows.
   const bool show_leases = run_->start.ranks.size() == size_t(run_->start.world.ranks) ||
                            run_->contacts.has_all(run_->admission.tables_given());
@@ -191,7 +194,7 @@ WorldReport::Readiness WorldPart::readiness(record::Version move, Time now) cons
     return each.has_finalized() || (may_be_saving && !each.is_resilient()) ||
            (each.keeps_checkpoints() && (move == 0 || each.stands_for() != move));
   };
-  const bool is_writing_last_output = run_ && run_->ended_well == run_->start.ranks.size() && report() &&
+  const bool is_writing_last_output = run_ && run_->ended_well() == run_->start.ranks.size() && report() &&
                                       report()->phase != WorldReport::Phase::kFinished;
   const auto is_held_up = [&](const RankProcess& each) { return move != 0 && each.held_up_by() == move; };
   if (is_writing_last_output || ranks_.count(is_busy) > 0)
@@ -226,7 +229,9 @@ Duties::Facts WorldPart::facts(const Record& record, const Circumstances& circum
           .computes = run_ && run_->work_watch.computes(),
           .keeps_local_file = keeps_local_file_,
           .standstill = run_ ? run_->step_watch.standstill() : std::nullopt,
-          .still_groups = run_ ? run_->step_watch.still_groups() : StepWatch::StillGroups()};
+          .still_groups = run_ ? run_->step_watch.still_groups() : StepWatch::StillGroups(),
+          .is_in_doubt = !doubt_.empty(),
+          .has_own_inputs = has_own_inputs_};
 }
 
 void WorldPart::start(const Record& record, Time now) {
@@ -235,6 +240,7 @@ void WorldPart::start(const Record& record, Time now) {
   const HostIndex index = world.share_of(ranks.front()).index;
   if (run_) baseline_ = run_->admission.baseline();
   run_.reset();
+  host_.output.forget_task(id_);
   run_ = std::make_unique<Run>(
       *this,
       Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures(),
@@ -243,11 +249,7 @@ void WorldPart::start(const Record& record, Time now) {
             record.resizing.count},
       now);
   is_reshaped_ = false;
-  if (const Duration limit = host_.options.task_timeout; limit != 0s)
-    run_->time_limit.set(limit, [this] {
-      if (is_running() && run_->ended_well < run_->start.ranks.size()) run_->fault_finder.on_task_timeout();
-      run_->has_timed_out = true;
-    });
+  if (host_.options.task_timeout != 0s) count_time(now);
   host_.processes.spawner.set_size(world.ranks);
   if (run_->start.keeps_ports) host_.processes.spawner.reserve_ports(run_->start.ranks, host_.settings.ports);
   ranks_.seat(run_->start.ranks);
@@ -268,15 +270,100 @@ void WorldPart::advance(const record::World& world, Time now) {
   run_->work_watch.update(ranks_, world.move);
   if (is_watched()) run_->times.note_watched(now);
   time_rejoining(world);
-  if (run_->ended_well < run_->start.ranks.size()) return;
+  const std::optional<Cause> ending = conclude();
+  if (!ending) return;
+  ending->exit_status == 0 ? duties_.note_phase(WorldReport::Phase::kFinished) : duties_.note_failure(*ending);
+}
+
+// A launcher that was suspended finds its timer overdue, and its ranks have not run meanwhile either.
+void WorldPart::count_time(Time counted_until) {
+  const Duration left = host_.options.task_timeout - run_->time_run;
+  if (left <= 0s) {
+    if (is_running() && run_->ended_well() < run_->start.ranks.size()) run_->fault_finder.on_task_timeout();
+    run_->has_timed_out = true;
+    return;
+  }
+  run_->time_limit.set(std::min(left, kTaskTimeCheck), [this, counted_until] {
+    const Time present = now();
+    run_->time_run += std::min(present - counted_until, 2 * kTaskTimeCheck);
+    count_time(present);
+  });
+}
+
+// A plain job's other hosts hear of a loss as a flaw. A task that is done never runs again, in any later job.
+Tally::Check WorldPart::check_output() {
+  Output& output = host_.output;
   if (!run_->end_of_output)
-    run_->end_of_output = run_->admission.page().holds_output != 0 ? host_.output.secure() : host_.output.mark();
-  if (!host_.output.has_delivered(*run_->end_of_output)) return output_check_.set(1ms, [] {});
-  if (host_.output.error() == EPIPE) return;
-  // A task that is done never runs again, in any later job.
-  if (host_.options.tasks > 0 && host_.output.has_lost_since(run_->start_of_output))
-    return run_->fault_finder.on_output_lost();
-  duties_.note_phase(WorldReport::Phase::kFinished);
+    run_->end_of_output = run_->admission.page().holds_output != 0 ? output.secure() : output.mark();
+  if (!output.has_delivered(*run_->end_of_output)) {
+    output_check_.set(1ms, [] {});
+    return Tally::Check::kPending;
+  }
+  if (output.error() == EPIPE) return Tally::Check::kPending;
+  return host_.options.tasks > 0 && output.has_lost_lines_of(id_) ? Tally::Check::kFailed : Tally::Check::kPassed;
+}
+
+Tally::Check WorldPart::check_inputs() {
+  if (!run_->input_question) run_->input_question = host_.input_watch.ask();
+  const InputWatch::Findings found = host_.input_watch.findings();
+  if (found.answered < *run_->input_question) {
+    output_check_.set(1ms, [] {});
+    return Tally::Check::kPending;
+  }
+  return found.change.empty() && found.disturbances == run_->disturbances ? Tally::Check::kPassed
+                                                                          : Tally::Check::kFailed;
+}
+
+Cause WorldPart::blame_inputs() const {
+  const InputWatch::Findings found = host_.input_watch.findings();
+  if (!found.change.empty()) return {.kind = Cause::Kind::kFatal, .text = found.change};
+  return {
+      .kind = Cause::Kind::kExit, .rank = run_->start.ranks.front(), .host = host_.token, .text = found.disturbance};
+}
+
+// A report comes without its descriptor if none is free. A later job then says that it has not checked.
+void WorldPart::add_inputs(const Fd& file) {
+  has_own_inputs_ = true;
+  if (const auto more = file ? archive::TaskInputs::decode(archive::read_whole(file)) : std::nullopt)
+    inputs_.by_path.insert(more->by_path.begin(), more->by_path.end());
+}
+
+store::TaskInputNote WorldPart::take_inputs() {
+  return {id_, run_ ? run_->start.ranks.front() : 0, {std::exchange(inputs_.by_path, {}), inputs_.redone_at}};
+}
+
+// Nothing while it is too soon to say, or if the fault finder has said it.
+std::optional<Cause> WorldPart::conclude() {
+  const Tally& tally = run_->fault_finder.tally();
+  const bool is_any_left = !ranks_.processes().empty();
+  const bool are_done = tally.are_ranks_done(is_any_left);
+  const Tally::Check output = are_done ? check_output() : Tally::Check::kPending;
+  const Tally::Check inputs = are_done ? check_inputs() : Tally::Check::kPending;
+  switch (tally.result(is_any_left, output, inputs)) {
+    case Tally::Result::kDone:
+      return Cause{.exit_status = 0};
+    case Tally::Result::kOutputLost:
+      return Cause{.kind = Cause::Kind::kFatal, .host = host_.token, .text = host_.output.loss()};
+    case Tally::Result::kInputChanged:
+      return blame_inputs();
+    default:
+      return std::nullopt;
+  }
+}
+
+void WorldPart::settle_abort_with_0(const record::World& world) {
+  if (!run_ || run_->start.world.incarnation != world.incarnation) return duties_.note_settlement({.exit_status = 0});
+  if (!run_->cause.is_abort_with_0())
+    return duties_.note_settlement(
+        {.kind = Cause::Kind::kFatal, .text = name_of_host(run_->start.index) + " lost touch with the job"});
+  if (run_->fault_finder.tally().spoiler()) return duties_.note_settlement(run_->fault_finder.spoilt_abort());
+  if (const std::optional<Cause> ending = conclude()) duties_.note_settlement(*ending);
+}
+
+// The caller has its grace to run its exit handlers, and a script has as long as it would have after any success.
+Time WorldPart::end_after_abort_with_0(const RankProcess& process, Time usual) const {
+  if (!run_->fault_finder.facts_of(process).must_finish_after_abort()) return usual;
+  return process.is_aborter_running() ? run_->times.closed_at() + std::max(host_.settings.grace, kAfterAbort) : kNever;
 }
 
 // Until the last survivor has called halyard_rejoin, its host cannot begin to start any rank. A new process then
@@ -316,17 +403,25 @@ void WorldPart::close(const Cause& cause, Time now) {
   }
 }
 
+// Nothing can wind back what a process has read, since its own buffers hold some of that.
+bool WorldPart::needs_input_again(const RankProcess& process) const {
+  return process.rank() == 0 && host_.options.tasks == 0 && host_.processes.input.has_rank_0_read();
+}
+
 // Until the next placement is known, its rank is taken to stay.
 bool WorldPart::may_rejoin(const RankProcess& process, const record::World& world) const {
   return process.rejoin() != Rejoin::kNever && !process.killed() && !run_->fault_finder.must_go(process) && !notice_ &&
-         !is_reshaped_ && (world.closed || world.runs_on(process.rank(), host_.token) || keeps_seats_);
+         !is_reshaped_ && !world.is_aborted_with_0() && !needs_input_again(process) &&
+         (world.closed || world.runs_on(process.rank(), host_.token) || keeps_seats_);
 }
 
 // Sets each process's time to be killed, and answers those that wait for what will not come.
 void WorldPart::limit_processes(const Record& record, const record::World& world, const Circumstances& circumstances,
                                 Time now) {
   const std::optional<Circumstances::Stop>& stop = circumstances.stop;
-  if (run_->fault_finder.was_aborted()) run_->times.note_aborted(now);
+  if (run_->fault_finder.was_aborted() || world.is_aborted_with_0()) run_->times.note_aborted(now);
+  const bool may_finish =
+      world.is_aborted_with_0() && !record.ending && !run_->has_timed_out && !(stop && stop->cause.is_final());
   const RunTimes::Ranks ranks = state_of_ranks();
   const Cause& cause = stop ? stop->cause : run_->cause;
   for (auto& [rank, process] : ranks_.processes()) {
@@ -338,12 +433,13 @@ void WorldPart::limit_processes(const Record& record, const record::World& world
       process.kill_at(is_ready ? kNever : run_->times.closed_at() + host_.settings.startup_timeout);
       continue;
     }
-    if (is_reshaped_ && process.rejoin() == Rejoin::kBetween) {
+    if ((is_reshaped_ || needs_input_again(process)) && process.rejoin() == Rejoin::kBetween) {
       process.kill();
       continue;
     }
     if (world.move != 0 && !record.ending && process.held_up_by() == world.move) run_->times.note_going_on(rank, now);
-    process.kill_at(run_->times.end_of_grace(rank, record, stop, ranks));
+    const Time deadline = run_->times.end_of_grace(rank, record, stop, ranks);
+    process.kill_at(may_finish ? end_after_abort_with_0(process, deadline) : deadline);
     if (process.stage() != Stage::kWaiting) continue;
     const halyard_cause why = cause.kind == Cause::Kind::kHostLost ? HALYARD_CAUSE_SILENT : HALYARD_CAUSE_EXITED;
     // After a peer's failure, halyard_rejoin would only try again.
@@ -354,6 +450,7 @@ void WorldPart::limit_processes(const Record& record, const record::World& world
 
 void WorldPart::give_notice(const Cause& notice, int signal, Time now) {
   notice_ = {notice, signal};
+  if (run_) run_->fault_finder.on_notice(notice);
   for (auto& [rank, process] : ranks_.processes()) process.expect_sigterm();
   const bool are_finishing = ranks_.count(&RankProcess::has_finalized) > 0;
   if (signal != SIGTERM || !(keeps_checkpoints() || are_finishing)) pass_notice_on(now);
@@ -362,7 +459,7 @@ void WorldPart::give_notice(const Cause& notice, int signal, Time now) {
 void WorldPart::pass_notice_on(Time now) {
   if (!notice_ || notice_->passed_on_at != kNever || !run_) return;
   notice_->passed_on_at = now;
-  run_->fault_finder.on_signalled(notice_->cause);
+  run_->fault_finder.on_signalled();
   ranks_.signal_all(notice_->signal);
   ranks_.signal_all(SIGCONT);
 }
@@ -453,6 +550,8 @@ void WorldPart::on_checkpoint_report(RankProcess& process, const Report& report,
           "cure",
           rank, host_.options.tasks > 0 ? fmt::format(" of task {}", id_) : "");
       return;
+    case Report::Kind::kInputsOfTask:
+      return add_inputs(attachment);
     case Report::Kind::kKeepsLocalFile:
       keeps_local_file_ = true;
       return;
@@ -497,9 +596,7 @@ void WorldPart::on_core_dump(RankProcess& process) {
 }
 
 void WorldPart::on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) {
-  if (!run_->fault_finder.on_exit(process, wait_status, pmi)) return;
-  ++run_->ended_well;
-  run_->admission.excuse(process.rank());
+  if (run_->fault_finder.on_exit(process, wait_status, pmi)) run_->admission.excuse(process.rank());
 }
 
 }  // namespace halyard::launcher

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bootstrap/abort_notice.h"
+#include "launcher/store/task_input_notes.h"
 #include "launcher/watch/mpi_watch.h"
 #include "launcher/watch/step_watch.h"
 #include "launcher/watch/work_watch.h"
@@ -16,6 +17,7 @@ namespace halyard::launcher {
 class WorldPart final : LocalRanks::Listener {
  public:
   WorldPart(const Host& host, record::WorldId id, const record::Tasks& tasks, Time now);
+  ~WorldPart() { host_.output.forget_task(id_); }
 
   // To be called after each pass of the loop, and for each version of the record.
   void update(const Record& record, const Circumstances& circumstances, Time now);
@@ -38,6 +40,8 @@ class WorldPart final : LocalRanks::Listener {
   LocalRanks& ranks() { return ranks_; }
   bool was_aborted() const { return run_ && run_->fault_finder.was_aborted(); }
   const std::string& doubt() const { return doubt_; }  // as in HostReport
+  // Those that the program of a task which is done has declared here.
+  store::TaskInputNote take_inputs();
   const record::RecutFacts& recut_facts() const { return recut_; }
   bool keeps_checkpoints() const { return ranks_.count(&RankProcess::keeps_checkpoints) > 0; }
 
@@ -58,9 +62,7 @@ class WorldPart final : LocalRanks::Listener {
     Timer rejoining;           // a process that rejoins has no deadline of its own
     Timer time_limit;          // of a task
     bool times_rejoining = false;
-    size_t ended_well = 0;
-    uint64_t start_of_output;
-    std::optional<Output::Mark> end_of_output;  // once all have
+    std::optional<Output::Mark> end_of_output;  // once the ranks are done
     std::map<uint64_t, uint32_t> job_of_object;
     std::set<Rank> aborting;  // and waiting for an answer
     std::set<Rank> apart;     // these have made groups that are not the whole job
@@ -69,7 +71,12 @@ class WorldPart final : LocalRanks::Listener {
     bool has_finalized = false;  // some rank has
     bool has_timed_out = false;
     bool has_mtu_mismatch = false;
-    Cause cause;  // of the closing, as far as it was known then
+    Cause cause;                  // of the closing, as far as it was known then
+    const uint64_t disturbances;  // of the survey's inputs, before it began
+    std::optional<uint64_t> input_question;
+    Duration time_run{};  // without any suspension
+
+    size_t ended_well() const { return fault_finder.tally().count_successes(); }
   };
   struct Notice {
     Cause cause;
@@ -88,11 +95,20 @@ class WorldPart final : LocalRanks::Listener {
   void tell_of_cut(const Record& record, const Circumstances& circumstances, Time now);
   void start(const Record& record, Time now);
   void advance(const record::World& world, Time now);
+  void count_time(Time counted_until);
+  Tally::Check check_output();
+  Tally::Check check_inputs();
+  Cause blame_inputs() const;
+  void add_inputs(const Fd& file);
+  std::optional<Cause> conclude();
+  void settle_abort_with_0(const record::World& world);
+  Time end_after_abort_with_0(const RankProcess& process, Time usual) const;
   void time_rejoining(const record::World& world);
   void watch_mpi(const Record& record);
   void close(const Cause& cause, Time now);
   void pass_notice_on(Time now);
   void limit_processes(const Record& record, const record::World& world, const Circumstances& circumstances, Time now);
+  bool needs_input_again(const RankProcess& process) const;
   bool may_rejoin(const RankProcess& process, const record::World& world) const;
   void on_checkpoint_report(RankProcess& process, const Report& report, Fd attachment);
   void on_store_request(const RankProcess& process, Fd socket);
@@ -124,6 +140,8 @@ class WorldPart final : LocalRanks::Listener {
   std::optional<Duration> set_up_;  // how long the first rank here took to reach halyard_init
   std::optional<Notice> notice_;
   std::string doubt_;
+  archive::TaskInputs inputs_;
+  bool has_own_inputs_ = false;
   record::RecutFacts recut_;
   bool is_reshaped_ = false;  // since the latest start here, so that no process can serve again
   bool keeps_local_file_ = false;
