@@ -340,6 +340,32 @@ class InputsOfSurveys(InputTest):
         self.assert_fails(job, "data/gain has changed since the survey began")
         self.assertEqual(re.findall(r"result \d+", job.launchers[0].out), ["result 12"])
 
+    def test_a_task_runs_again_if_the_input_was_another_for_a_while(self) -> None:
+        script = "cat data/gain; echo; ! mkdir once 2>/dev/null || { cp data/gain old; echo 2 >data/gain; cp old data/gain; }"
+        job = self.start("-c", script, program="sh", ranks=1, options="--tasks 1 --ranks-per-task 1 --restarts 1 --input data/gain")
+        status, _, errors = self.outcome(job)
+        self.assertEqual((status, errors.count("data/gain was written to while the task ran; restarting")), (0, 1), errors)
+
+    def test_a_done_task_stands_only_while_its_own_input_does(self) -> None:
+        def survey(options: str = "", **variables: Any) -> Job:
+            return self.start(ranks=1, options=f"--tasks 1 --ranks-per-task 1 --checkpoint-dir disk --input /dev/null {options}",
+                              DECLARE="['data/gain']", **variables)
+
+        def is_quiet(job: Job) -> None:
+            status, lines, errors = self.outcome(job)
+            self.assertEqual((status, lines, "note" in errors), (0, [], False), errors)
+        self.assertIn("[task 0] result 12", self.lines(survey()))
+        is_quiet(survey())
+        self.set("gain", "2")
+        self.assert_fails(survey(), "data/gain has changed since task 0 was done")
+        self.assertIn("[task 0] result 24", self.lines(survey("--redo 0")))
+        is_quiet(survey())
+        self.set("gain", "3")
+        self.assertEqual(self.lines(survey(HALYARD_SAME_WORK="on")), [])
+        is_quiet(survey())
+        (self.folder / "data/gain").unlink()
+        self.assertIn("have not been checked", self.outcome(survey())[2])
+
     def test_a_host_with_another_copy_does_not_join(self) -> None:
         shutil.copytree(self.folder / "data", self.folder / "data1")
         (self.folder / "data").rename(self.folder / "data0")

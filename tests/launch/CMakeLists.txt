@@ -29,6 +29,7 @@ halyard_python_tests(launch beginnings_test.py SecondJob EveryHostLost NotesOnLo
 halyard_python_tests(launch unwatched_test.py InInit LateInInit NoRankLeft Wrapped Abort)
 halyard_python_tests(launch wrappers_test.py AfterFinalize BeforeInit LastByExec RunTwice Resigned Helpers Signals Families StoppedLauncher StoppedRank Aborts AbortsBesideMpi)
 set_tests_properties(launch.Resigned launch.Helpers launch.Families launch.StoppedLauncher launch.StoppedRank launch.AbortsBesideMpi PROPERTIES LABELS unsanitized)
+halyard_python_tests(launch done_test.py Leftovers LastProgram AbortWithZero OpenLoop)
 halyard_python_tests(launch input_test.py SameInput KeptInput Delivery)
 set_tests_properties(launch.KeptInput launch.LongNotice PROPERTIES LABELS unsanitized)
 halyard_python_tests(launch programs_test.py OneProgram SideBySide)

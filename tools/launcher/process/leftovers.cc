@@ -9,7 +9,8 @@
 
 namespace halyard::launcher {
 
-bool Leftovers::is_working(pid_t pid, Duration since_last_look) {
+// A script's work is a row of short processes. So is a daemon's polling.
+bool Leftovers::is_working(pid_t pid, bool is_daemon, Duration since_last_look) {
   Duration used{};
   bool is_runnable = false;
   for (const pid_t thread : threads_of(pid)) {
@@ -18,7 +19,8 @@ bool Leftovers::is_working(pid_t pid, Duration since_last_look) {
     used += times_of(thread).value_or(ThreadTimes{}).ran;
   }
   const auto [known, is_new] = times_used_.try_emplace(pid, used);
-  return is_new || is_runnable || (used - std::exchange(known->second, used)) * kLeastShareOfWork > since_last_look;
+  return (is_new && !is_daemon) || is_runnable ||
+         (used - std::exchange(known->second, used)) * kLeastShareOfWork > since_last_look;
 }
 
 std::vector<Leftovers::Sighting> Leftovers::sight(ProcessTree& tree, Time now) {
@@ -35,7 +37,7 @@ std::vector<Leftovers::Sighting> Leftovers::sight(ProcessTree& tree, Time now) {
                    .name = status->name,
                    .is_in_group = getpgid(pid) == family_.group,
                    .is_filter = !is_daemon && filters_.contains(pid),
-                   .is_working = is_working(pid, passed),
+                   .is_working = is_working(pid, is_daemon, passed),
                    .has_unread_input = reads_pipe && unread_bytes_of(pid, STDIN_FILENO) > 0});
   }
   return all;
@@ -43,6 +45,7 @@ std::vector<Leftovers::Sighting> Leftovers::sight(ProcessTree& tree, Time now) {
 
 Leftovers::State Leftovers::look(ProcessTree& tree, Time now) {
   const std::vector<Sighting> all = sight(tree, now);
+  is_any_in_group_ = std::ranges::any_of(all, &Sighting::is_in_group);
   if (all.empty()) return State::kOver;
   const auto counts_as_work = [&](const Sighting& each) {
     return each.is_working && (each.is_filter || !are_only_filters_awaited_);

@@ -36,6 +36,7 @@ class Leftovers {
   // Unless it returns kAwaited, the caller is to kill the group.
   State look(ProcessTree& tree, Time now);
   Duration time_to_next_look() const;
+  bool is_any_in_group() const { return is_any_in_group_; }  // at the latest look
   // Of one that is killed, or of the filter that is unfinished. It is empty if all have ended by themselves.
   const std::string& name() const { return name_; }
 
@@ -50,7 +51,7 @@ class Leftovers {
   };
 
   std::vector<Sighting> sight(ProcessTree& tree, Time now);
-  bool is_working(pid_t pid, Duration since_last_look);
+  bool is_working(pid_t pid, bool is_daemon, Duration since_last_look);
   State await_filters(const std::vector<Sighting>& all, Time now);
 
   const Family family_;
@@ -60,6 +61,7 @@ class Leftovers {
   Time worked_at_;
   Time looked_at_;
   bool are_only_filters_awaited_ = false;
+  bool is_any_in_group_ = false;
   std::map<pid_t, Duration> times_used_;
   std::set<pid_t> filters_;  // with their descendants
   std::string name_;

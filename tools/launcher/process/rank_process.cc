@@ -261,18 +261,16 @@ bool RankProcess::has_succeeded_so_far() {
 }
 
 void RankProcess::look_at_leftovers() {
-  if (killed()) {
-    unfinished_work_ = "was killed while processes that it had started were still running";
-    return finish();
-  }
   const Leftovers::State state = leftovers_.value().look(tree_, now());
-  if (state == Leftovers::State::kAwaited)
+  if (state == Leftovers::State::kAwaited && !killed())
     return group_poller_.set(leftovers_->time_to_next_look(), [this] { look_at_leftovers(); });
   read_reports();
   if (state == Leftovers::State::kUnfinished)
     unfinished_work_ = fmt::format(
         "has exited, but its filter '{}' has not finished within HALYARD_STARTUP_TIMEOUT; have the script wait for it",
         leftovers_->name());
+  if (state == Leftovers::State::kAwaited && leftovers_->is_any_in_group())
+    unfinished_work_ = "was killed while processes that it had started were still running";
   if (predecessors_.is_any_left_running())
     unfinished_work_ = "has exited while its program was still running; have its wrapper wait for that";
   has_succeeded_so_far();
@@ -379,7 +377,8 @@ void RankProcess::kill() {
     return killer_.set(kCoreDumpCheck, [this] { kill(); });  // a wrapper may outlive the dump
   }
   killed_at_ = std::min(killed_at_, now());
-  signal(SIGKILL);
+  if (!leftovers_) return signal(SIGKILL);
+  group_poller_.set(0s, [this] { look_at_leftovers(); });
 }
 
 void RankProcess::kill_at(Time deadline) {

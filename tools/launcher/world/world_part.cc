@@ -292,6 +292,8 @@ void WorldPart::count_time(Time counted_until) {
 
 // A plain job's other hosts hear of a loss as a flaw. A task that is done never runs again, in any later job.
 Tally::Check WorldPart::check_output() {
+  // Under --hostfile it is the command that gives the status, and it limits its own wait for the output.
+  if (host_.options.tethered && host_.options.tasks == 0 && run_->cause.is_abort_with_0()) return Tally::Check::kPassed;
   Output& output = host_.output;
   if (!run_->end_of_output)
     run_->end_of_output = run_->admission.page().holds_output != 0 ? output.secure() : output.mark();
