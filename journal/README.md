@@ -12,6 +12,7 @@ describe the old one, which commit d20d084 has.
 | Restarting every rank | |
 |---|---|
 | [the-record](the-record.md) | How do the launchers agree, when no rank is alive? |
+| [what-counts-as-done](what-counts-as-done.md) | When has a rank or a task succeeded, and what becomes of the processes that it leaves? |
 | [restart-at-size](restart-at-size.md) | How long does a restart take on 1,000 machines, and why do keepers carry the calls? |
 | [restart-timeline](restart-timeline.md) | Where do a restart and a save spend their time, and which waits can overlap? |
 | [fewer-rounds](fewer-rounds.md) | Which of a restart's twelve rounds can go, and what does each gain? |

@@ -82,9 +82,10 @@ class Lifecycle(Case):
         self.ends(Job(2, "lifecycle", "maps-variables"), 0)
 
     def test_global_exit_ends_busy_and_waiting_pes_and_keeps_their_output(self):
-        for status in 0, 42:
-            job = Job(3, "lifecycle", "global-exit", str(status))
-            self.ends(job, status, *(f"PE {pe} was here" for pe in range(3)))
+        for given, settings, status, last in ((0, {"HANDLER_ENDS": "1"}, 0, "PE 1 has ended its exit handler"),
+                                              (0, {"HALYARD_GRACE": "2s"}, 1, "rank 1 did not exit in time"), (42, {}, 42, "")):
+            job = Job(3, "lifecycle", "global-exit", str(given), **settings)
+            self.ends(job, status, *(f"PE {pe} was here" for pe in range(3)), last)
             self.assertIn("PE 0 ran its exit handler", job.output)
             self.assertNotIn("peer failed", job.output)
 

@@ -125,7 +125,9 @@ static void uneven_limit(void) {
 static void say_goodbye(void) {
   shmem_finalize();
   printf("PE %d ran its exit handler\n", shmem_my_pe());
-  if (shmem_my_pe() == 1) sleep_ms(600000); /* the others must not depend on the caller's being quick to go */
+  if (shmem_my_pe() != 1) return;
+  sleep_ms(getenv("HANDLER_ENDS") ? 2000 : 600000); /* the others must not depend on the caller's being quick to go */
+  puts("PE 1 has ended its exit handler");
 }
 
 static void global_exit(int status) {
