@@ -23,6 +23,9 @@ The band can reach a shot through `partial`, a default, a closure, a global, an 
 A difference is refused, and the message names the variable. `HALYARD_SAME_WORK` waives the values but not the changes, since it is the usual way to give more iterations on the command line.
 A restart compares nothing, since it runs the same program. So the record has the job's number, which keeps the check alive if a later job is killed in its replay. Records of 0.3.0 have no marks, and are taken as before.
 
+The walk enters only the program's own code: the function's package, and any that is not installed. In an inversion with Devito's acoustic solver, run from Devito's sources, it entered Devito too, and took 0.5 to 3.7 s for 45,000 names.
+So a package of over 100 modules counts as a library. That leaves 270 names and 2 ms.
+
 **What it cannot see.** The inside of a library's object, of which only a replacement shows. A file that the work rewrites between sums. An edited constant of the set-up. A mapped file is only sampled.
 A job of one rank cannot tell a clock from a parameter, so it needs `HALYARD_SAME_WORK` if the work sets a clock that a shot reads.
 

@@ -22,6 +22,7 @@ _PLAIN = (type(None), bool, int, float, complex, str, bytes, range, slice, enum.
 _NUMBERS = {bool, int, float}
 _MOST_NAMED_ITEMS = 16  # the items of a longer container share its name
 _MOST_DEPTH = 50
+_MOST_OWN_MODULES = 100
 _PIECE_ITEMS = 1 << 16
 _SAMPLES_OF_A_FILE = 1024
 _LIBRARIES = (os.path.dirname(__file__) + os.sep, sysconfig.get_path("stdlib") + os.sep)
@@ -84,13 +85,14 @@ class Reach:
             array = array.flat[::array.size // _SAMPLES_OF_A_FILE + 1]
         if array.dtype.hasobject or array.nbytes == 0:
             return
-        pieces = [array] if array.flags.c_contiguous else np.nditer(array, ["external_loop", "buffered"], order="C", buffersize=_PIECE_ITEMS)
+        pieces: Any = [array] if array.flags.c_contiguous else np.nditer(array, ["external_loop", "buffered"], order="C", buffersize=_PIECE_ITEMS)
         for piece in pieces:
             self._note(name, np.ascontiguousarray(piece).reshape(-1).view(np.uint8).data, is_given)
 
     def _parts_of(self, name: str, value: Any, is_given: bool) -> Iterable[tuple[str, Any, bool]]:
         if isinstance(value, functools.partial):
-            bound: list[tuple[object, Any]] = [*enumerate(value.args, 1), *sorted(value.keywords.items())]
+            bound: list[tuple[object, Any]] = list(enumerate(value.args, 1))
+            bound += sorted(value.keywords.items())
             return [(name, value.func, is_given), *((f"argument {key} of {name}", each, is_given) for key, each in bound)]
         if isinstance(value, MethodType):
             return [(name, value.__func__, is_given), (f"the object of {name}", value.__self__, False)]
@@ -143,10 +145,16 @@ class Reach:
 
     def _is_own(self, module: str | None) -> bool:
         """Whether it is the program's, and no library's."""
-        if str(module).partition(".")[0] in (self._package, "__main__"):
-            return True
-        path = getattr(sys.modules.get(str(module)), "__dict__", {}).get("__file__")
-        return isinstance(path, str) and not path.startswith(_LIBRARIES) and "-packages/" not in path
+        package = str(module).partition(".")[0]
+        return package in (self._package, "__main__") or not _is_library(package)
+
+
+@functools.cache
+def _is_library(package: str) -> bool:
+    """It is installed, or has too many modules to be a program's, as a library that is run from its sources has."""
+    modules = [module for name, module in list(sys.modules.items()) if name.partition(".")[0] == package]
+    paths = [path for module in modules if isinstance(path := getattr(module, "__dict__", {}).get("__file__"), str)]
+    return not paths or paths[0].startswith(_LIBRARIES) or "-packages/" in paths[0] or len(modules) > _MOST_OWN_MODULES
 
 
 def _unwrapped(attribute: Any, owner: Any) -> Any:
