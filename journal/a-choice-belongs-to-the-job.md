@@ -22,7 +22,29 @@
 
 No format has changed.
 
-**What is left.** A choice travels only through processes that share an object. If one group chooses its inner loop, another group hears of it with the outer loop's next save, and may restore a later inner loop before that.
+## A choice that the job never comes to
+
+A job can be stopped before [a later loop's or a waiting task's turn](bugs/resume-step-of-a-waiting-task-is-forgotten.md).
+
+| Option | Verdict |
+|---|---|
+| Let the earlier loops' saves carry a choice, or enter the task as a redo | Safe, but every loop in between starts afresh, and so does the chosen one. |
+| Refuse the next job until it has the option again | The manual says to leave it out. |
+| Keep the option on the disks, and remove it once it is carried out | A disk that was away would send a later job back again. |
+| **An *ask*: an empty file with the name, the step and a date, which stays** | Taken. The rule applies it only to labels from before that date, so it needs no removal, and the hosts' stores choose in one pass as before. |
+
+Each founding launcher notes the asks on its disk, and each object notes them in its directory as it opens that. A host that joins later notes none, since its date would be after the choice.
+An object hears of its own directory's, of those of the objects before it, and of its members' disks. A job that is refused at the named object notes a withdrawal, so a mistyped step does not block the next job.
+All the choices of one job take the ask's date as their number. With a date each, the second of three objects seemed older than the first one's later saves.
+
+A choice goes to the directory first, and is taken back there if the hosts' disks refuse it. Otherwise a job that was refused for one full disk sent the next one back.
+
+It costs a question to the store at each start with `--checkpoint-dir`, a failed `open` for each object with a directory, and two more rounds for each restore beside an ask.
+An ask for a directory that the job never opened, with no `--checkpoint-dir`, is in no place that the next job need meet. The same step, asked for again within five minutes, passes for carried out, since hosts' clocks may differ by that much.
+`halyard checkpoint list` does not read asks.
+
+## What is left
+
+A choice travels only through processes that share an object. If one group chooses its inner loop, another group hears of it with the outer loop's next save, and may restore a later inner loop before that.
 A redone task that is killed before its first restore has told no shared directory, which matters if every local disk is then lost.
-[A waiting task's step](bugs/resume-step-of-a-waiting-task-is-forgotten.md) is recorded only when that task runs. To enter it in the ledger as a redo would be safe, but would also start the loops around the chosen one afresh.
 The planner still patches its choice in several passes, and the tools have a rule of their own for what could replace what.

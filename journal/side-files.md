@@ -24,23 +24,52 @@ Models that tested 37323776 found [46 ways](bugs/declared-files-were-not-a-calm-
 | Case | What was done, and what was not |
 |---|---|
 | Where is the point? | A note says which of five kinds of call made the save. The first version had no kind for a save before any call, and took a repeated `save(0)` for its point, which dropped a heading. The wide random test found that. |
-| The point never comes, as after a save of the last step | A note has the range of the loop's *prologue*: what its body wrote before the first call. If the new bytes begin with the same, they are dropped, unless the earlier run's later bytes show that they follow the steps. If neither fits, or more follows and the earlier run had got no further, the file is in doubt. Going by the length alone would allow a date, but would take a conditional heading's absence for a heading. |
+| The point never comes, as after a save of the last step | A note has the range of the loop's *prologue*: what its body wrote before the first call. The new bytes begin with all of that or with none. The earlier run's later bytes, or a mark with its length at the loop's end, must rule one out, or the file is in doubt. Going by the length alone would allow a date, but would take a conditional heading's absence for a heading. |
 | The program reads its file just after the restore | Files that are open go back at the restore too, as in 0.3.0. Going back again at the point is then only a cut. |
 | Two objects are restored before a step | A restore leaves a file alone if the noted bytes are a prefix of what another object has given it. A counter of saves was the first idea, but a finished loop that saves again overtakes a later loop's count. |
 | A woken rank or a second job opens the name | Side files are named by inode, so each save, close and ending sees in one `stat` that its file was moved, and moves it back. Once a job has ended its side files are gone, so a rank that wakes later has nothing to move back. |
 | Two ranks open one name | An empty side file with the job's key, made by `O_EXCL`. The lock of 0.3.0 made the program's own `lockf` hang, and needed a lock service. |
-| A job is refused | It renames the old files back. A file that was emptied in place stays as it is, with its copy beside it. |
+| A job is refused | It renames the old files back. One that was emptied in place gets its copy's bytes. |
 | The program renames or removes a closed file | The first save that notes a file gives it a second name. A save also notes which closed files have gone, and syncs their folders: a random power cut had undone a rename. The link goes when no kept save can want it. |
 | The program removes the file's folder, or declares it as an input | Side files lie in the job's own folder, if the file is below that on the same disk. At first they lay beside it, and a model tester's `rmdir` failed. |
 | Another rank reads a closed file | Members meet after a restore and not at the point, so closed files go back at the restore too, by a rename. The same tester had read half of one. |
 | `gzip` refuses a file with two names | A file that was opened outside any step, and has up to 256 MiB, gets a copy in place of the link when it is closed. Copying snapshots too would double what they take. |
 | Hard links, a mounted file, a folder with no right to create | The file is copied aside and emptied in place, and the copy lies in the job's folder if need be. A woken rank is not fenced off such a file. |
-| 60,000 closed files | Beyond 256, their notes go to a side file, and the checkpoint has its length and CRC. Whether those are still there is looked at only every 200 µs for each. If a save has not looked, a file that differs at the restore is in doubt, and is brought back only if it is missing. Forgetting old files was simpler, but would pass a cleared folder. |
+| 60,000 closed files | Beyond 256, their notes go to a side file, and the checkpoint has its length and CRC. A save looks at those that the watch has seen touched, and at the rest only every 200 µs for each. Forgetting old files was simpler, but would pass a cleared folder. |
 | Another number of ranks | All members get all notes, and a file is taken back by whoever opens it. Member 0 takes over those that nobody has touched by the second save. |
-| Which side files may a job remove? | All of a file that it has finished, unless that is in doubt. Sparing those of other jobs would leave one behind for each job that is killed before its first save, and protects nothing: the finished job has replaced the file, as `fopen` would. |
+| Which side files may a job remove? | All of a file that it has finished, unless that is in doubt or [other work has marked it](#side-files-of-other-work). |
 
 A file from `halyard_file_add` does not go back. The library holds a descriptor of its own, since Linux reports a failed write-back only to those that were open, and only once.
 It drops HDF5's `flock` on the file. Telling users to set `locking=False` would have left each program that lacks it to die beside a paused host.
+
+## Closed files are noted as they are
+
+At first a save noted only that a closed file had gone or changed, and a restart had a case for each. Now it notes the file's present bytes, whoever has written them, so one path takes every closed file back.
+Only a file that is open by other means at the save has no noted bytes, and is named. A second name keeps each version, or a copy once the program has overwritten the file, if that has up to 256 MiB.
+A save reads and syncs a changed file on the program's thread. A file that a step has made, and that a lost step is the first to overwrite, is still named: only a copy of every snapshot would keep it.
+
+| Who tells a save what has changed? | Verdict |
+|---|---|
+| A look at every file | 60,000 of them make each save dearer than the last. |
+| The date of the link's last change, at the restore | It would compare two clocks, and is too coarse. |
+| **The watch's log** | Taken. The slow look at all stays for what other processes do, and a blind watch makes each save look at all. |
+
+A member's log also shows whether its steps remove files that it has not written. If one does, and one has closed declared files, they meet at each save as for symmetric memory, and once more at the point.
+Other jobs pay one word in the vote. Pooling the members' logs in place of a meeting would wait for nobody, but a file that goes before its first save has no link, so its bytes would be lost all the same.
+
+## Side files of other work
+
+A job that ends well must not delete what an interrupted one needs, and must not leave a file for each job that was killed before its first save.
+
+| Option | Verdict |
+|---|---|
+| Remove all of that name | The interrupted job is refused. |
+| Spare what a job has found | A job cannot tell a stranger's from those of its own earlier tries, so they pile up. |
+| A mark with the job's number | A job that is killed between its mark and its commit leaves one that no successor knows. |
+| **A mark with the work's name** | Taken: a digest of the first object's name and description, and of its directory or `--checkpoint-dir`. Only checkpoints that outlive their job make one. |
+
+Other work that ends beside a mark renames the side files after it, so its own successors leave nothing more. They go when the marked work ends well.
+It costs an empty file for each noted file. Work that is abandoned, or resumed from a directory of another name, leaves its side files for the user to remove. Beside the marks of two works nothing is removed.
 
 ## What it costs
 

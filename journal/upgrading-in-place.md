@@ -21,7 +21,7 @@ The price for the user is that there is no way back. Both old versions were run 
 |---|---|---|
 | Work | The lineage | |
 | Timeline | The lineage, the run and the incarnation | One incarnation's saves follow each other. A later one may have gone back, so taking the whole lineage for one timeline would let step 15 remove step 60. |
-| Ancestry | The parent, which only local disks of format 4 name | Anything else is a guess, and an ancestor gets removed. So an earlier run's file is a branch of its own, which loses by its distance, and stays. |
+| Ancestry | The parent, which only local disks of format 4 name, and the same job's earlier incarnations | Anything else is a guess, and an ancestor gets removed. So an earlier run's file is a branch of its own, which loses by its distance, and stays. |
 | Distance | That of format 4, or else the step. For a countdown, 2^62 less the step. | See below |
 
 Format 3 does not say where a countdown began. These were considered:

@@ -24,7 +24,8 @@ A rejected branch is not removed as abandoned until the chosen one is whole.
 
 **Tests.** `test_a_damaged_...`, `test_nor_does_...` and `test_the_tools_...` in `archive.chosen`, for each kind of place.
 
-**What has no fix.** A place from which the note has been deleted too looks as it did before the choice.
+**What has no fix.** A place from which the note has been deleted too looks as it did before the choice (K24). A step that was chosen by name now also leaves [an ask](../a-choice-belongs-to-the-job.md#a-choice-that-the-job-never-comes-to) outside the object's folder, which still sends the next job back.
+A mark on the rejected checkpoints would be one more file of the kind. To write it into their manifests would need a rename, which a shared directory may lack, and a backup of that folder would undo it all the same.
 
 **A choice that only the hosts know of.** A review found that the simulator's judge allowed a refusal beside a whole ancestor. Once it did not, `Places` 354 failed: the directory gave its best checkpoint, which a choice on the disks had rejected, and the job was refused.
 The directory is now told what the hosts know (`Rival::committed`), and leaves such checkpoints out. If nothing else is whole, the job is refused as before. The judge also took any error for that refusal, and now demands its status and its words.

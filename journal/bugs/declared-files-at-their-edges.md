@@ -1,33 +1,29 @@
 # Declared files go wrong at the edges of the side files
 
-**Open**, but for those in the last section. A model found these, testing 670f650a, the first commit with side files. Each showed in at least 3 of 3 runs, and its control passed.
-Each script is [an expected failure](../../tests/open/README.md) until it is fixed. The last column says what 0.3.0 does.
+A model found these, testing 670f650a, the first commit with side files. Each showed in at least 3 of 3 runs, and its control passed. All but the first are fixed, and their scripts are the tests `fixed_bug.NAME`.
 
-## Lost data or a wrong result
+## Open, with no fix
 
-| Test | How it shows | Cause | 0.3.0 |
+[`declared-hand-only`](../../tests/open/declared/declared-hand-only.py), by hand only: a loop with no step calls opens its report after the restore. Its checkpoint of 0.3.0 resumes with status 65, though the file is right.
+Two programs leave the same checkpoint and side file, and write the same bytes after the restore: one whose first new line is a step's, and one in which it is a heading with a date. No call lies between, so one of them must be named, or get other bytes with status 0.
+That the new bytes do not begin as the file does would pass this script, whose lines are `0` and `10`, but no real report. The changelog has the cure, which works with the old checkpoint too: open the file before the restore.
+
+## Fixed by one rule for closed files, and one for side files
+
+[The design](../side-files.md#closed-files-are-noted-as-they-are) has the rules and their cost.
+
+| Test | How it showed | Cause | Fix |
 |---|---|---|---|
-| [`declared-cross-remove`](../../tests/open/declared/declared-cross-remove.py) | Rank 0 writes declared snapshots; rank 1 renames each in the next step. | Rank 1 removes the file just after its own step call, before rank 0's save of that step has looked. It is noted as kGone and does not come back: 162 for 171, with status 0. | wrong too |
-| [`declared-gone-then-made`](../../tests/open/declared/declared-gone-then-made.py) | The set-up writes a declared model. Later steps rename it, and write its successor whole with a plain open. After a kill that successor is gone, with status 0. | look_for never looks again once a note is kGone. The restart's set-up moves the successor aside, the point retires the name, and the ending deletes the side file. | refuses the restart |
-| [`declared-last-save-footer`](../../tests/open/declared/declared-last-save-footer.py) | The work writes a rule at step 0 and another after its last step, which it saves by hand. After a kill the second is missing, with status 0. | make_up_for_point assumes that the prologue is written again, and takes a footer that begins alike as proof. | right |
-| [`declared-other-rank-reads`](../../tests/open/declared/declared-other-rank-reads.py) | Rank 0's set-up writes a declared table with a dated heading, and closes it. Each step of rank 1 reads it. After a restart it reads a part. | SideFiles::replace_by empties the name and then copies, inside rank 0's first step call, while other ranks are past theirs. The result is 6080 for 6400, with status 0. | named it, with 65 |
+| [`declared-gone-then-made`](../../tests/open/declared/declared-gone-then-made.py) | Steps rename a declared model, and write its successor with a plain open. After a kill that was gone with status 0, and later kept with 65. | A save noted only that a closed file had gone or changed. | It notes the file as it is now. |
+| [`declared-listed-removed`](../../tests/open/declared/declared-listed-removed.py) | Steps read and remove 3,000 snapshots. Those of the lost steps did not come back, and later came back with 65. | A save looked at listed files only now and then, so a missing one was a guess. | It also looks at each that the watch has seen touched. |
+| [`declared-cross-remove`](../../tests/open/declared/declared-cross-remove.py) | Rank 1 removes each of rank 0's snapshots in the next step: 162 for 171, with status 0. | It did so just after its own step call, before rank 0's save had looked. After a restart it did so before rank 0's point, which put the file back. | Such members meet at each save, and at the point. [One race is left](saves-by-hand-and-added-files.md). |
+| [`declared-other-rank-reads`](../../tests/open/declared/declared-other-rank-reads.py) | Rank 1 read half of rank 0's closed table after a restart: 6080 for 6400. | It was emptied and copied in rank 0's first step call. | 9a66e880 takes it back at the restore, by a rename. The script was then only marked as a race. |
+| [`declared-last-save-footer`](../../tests/open/declared/declared-last-save-footer.py) | A rule is written at step 0, and again after the last step, which is saved by hand. The second was lost with status 0, and later named with 65. | A footer that began as the heading does was taken for it. | The earlier run's later bytes, or a mark of its end, must rule one reading out. A rank that is interrupted flushes them. |
+| [`declared-dated-after-restore`](../../tests/open/declared/declared-dated-after-restore.py) | A loop with no step calls writes a dated file whole at the top of its body. One kill gave 65. | It was opened after the point, and closed with other bytes than were noted. | In a job's own restart it gets the noted bytes, which are final. A later job still names it, since that may have more to write. |
+| [`declared-second-job`](../../tests/open/declared/declared-second-job.py) | A job that ended well deleted the side file with an interrupted job's saved lines. | It removed all of that name. | A checkpoint that outlives its job marks each file that it notes, and other work spares those. |
+| [`declared-refused-link`](../../tests/open/declared/declared-refused-link.py) | A refused job left a report that has a second name emptied. | Only a file that had been moved was put back. | The copy is written back in place. |
 
-## A right job fails or is refused
-
-| Test | How it shows | Cause | 0.3.0 |
-|---|---|---|---|
-| [`declared-dated-after-restore`](../../tests/open/declared/declared-dated-after-restore.py) | A save-only loop writes a small dated file whole at the top of its body. One kill gives 65, of which the calm run does not warn. | The point is the restore, so resume_late sets must_end_as, and other bytes give kOpenedLate. The calm run's warning covers only open files. | right |
-| [`declared-hand-only`](../../tests/open/declared/declared-hand-only.py), by hand only | A save-only loop opens its report after the restore. Its 0.3.0 checkpoint (OLD_HALYARD) resumes with 65. | The old note has Prologue::kUnknown, so make_up_for_point gives kUnplaced. The file is right, and 0.3.0 gave no warning. | right |
-| [`declared-listed-removed`](../../tests/open/declared/declared-listed-removed.py) | Steps write 3000 declared snapshots, and later steps read and remove them. After a kill those of the lost steps do not come back. | ClosedFiles::take_back gives up on a missing file with kNotLookedFor, though its link is there. It takes over 256 closed files, and saves closer together than 200 us times their number. Each restart dies of FileNotFoundError. | not run |
-| [`declared-second-job`](../../tests/open/declared/declared-second-job.py) | A job is killed. Another, with its own checkpoints, ends well in that folder, and deletes the side file with the first one's saved lines. | remove_side_files removes all of that name. The first job is then refused. (files.md says only 'until a job ends well'.) | not run; it has no side files |
-
-## Other broken promises
-
-| Test | How it shows | Cause | 0.3.0 |
-|---|---|---|---|
-| [`declared-refused-link`](../../tests/open/declared/declared-refused-link.py) | A refused job leaves a report that has a second name emptied. | give_name_back does nothing for a file that was emptied in place. Both names have only the heading, and the bytes are in a hidden copy. | right |
-
-## Fixed since
+## Fixed earlier
 
 f7e12763, 9a66e880 and 2aa6e1fd fixed these, and their scripts are now the tests `fixed_bug.NAME`. [The page on declared files](declared-files-were-not-a-calm-runs.md) has the design.
 

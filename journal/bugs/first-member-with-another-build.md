@@ -10,4 +10,5 @@
 
 **Test.** A case of `checkpoint.OwnRestarts`.
 
-**What is left.** If all of a group's members move to the other build at once, and it has no `directory`, its work still begins again. That costs time, and no right answer.
+**What is left.** If all of a group's members move to the other build at once, and it has no `directory`, its work still begins again. That costs time, and no right answer. The store now warns of it (K26), if the record has a live checkpoint of that name and those arguments, and another case of `checkpoint.OwnRestarts` tests that.
+It does not hand that checkpoint out: with no member left to compare with, another build looks just like a script's next program.

@@ -21,4 +21,7 @@ In that tester's `swapped-sweeps-pass-after-a-kill-in-the-step`, the note had on
 **Cost.** While levels take turns, each exchange of a field takes a lock and looks through the entries. A move can come up to three steps later. Format 4 has one more word.
 A right program is refused if it is resumed out of turn, by a new job or after a move with long steps, at the very step where it first breaks the turns and goes back to its first array. `HALYARD_TRUST_LEVELS=on` lets it through. That regression is **open,** in `known_bug.checkpoint.TurnsFirstBrokenAtTheSave`.
 
+**A group whose hosts are all lost** had no note either, and passed (K18). A rank whose host has no note now goes by the saved turn, as a new job does. `checkpoint.Turns` tests it. The right program above can be refused there too.
+With no grid the library sees only the arrays' bytes, which are the same whichever role each has. An entry that follows a pointer is saved by its role, and needs no check.
+
 **What is left.** Levels that have not gone round once, or have been out of time, predict [nothing](mistakes-that-a-restore-cannot-see.md#what-has-no-fix). `known_bug.checkpoint.SwappedInANewJob` now shows that, with a save at step 1 in place of 5.

@@ -24,6 +24,31 @@ bool is_another_users(const std::filesystem::path& path) {
   return lstat(path.c_str(), &status) == 0 && status.st_uid != geteuid();
 }
 
+// The old checkpoints that have been upgraded into that object's folder.
+std::vector<std::string> upgraded_into(const std::filesystem::path& directory, const std::string& object) {
+  std::vector<std::string> checkpoints;
+  for (const std::string& name : list_privately(object_folder(directory, object)))
+    if (name.starts_with(kUpgradedPrefix)) checkpoints.push_back(name.substr(kUpgradedPrefix.size()));
+  return checkpoints;
+}
+
+void refuse_old_inner_files(const std::filesystem::path& directory, const std::string& object, bool has_name_of_outer) {
+  const std::string bare = object.substr(0, object.find(".step-"));
+  if (bare == object) return;
+  std::vector<std::string> checkpoints = upgraded_into(directory, bare);
+  for (const OldFile& file : old_files_of(directory, bare, 0))
+    if (file.is_finished()) checkpoints.push_back(file.checkpoint());
+  const auto may_be_its_own = [&](const std::string& checkpoint) {
+    return !has_name_of_outer || std::ranges::count(checkpoint, '-') == 3;  // format 1 has SEQUENCE-TOKEN-step-STEP
+  };
+  if (std::ranges::none_of(checkpoints, may_be_its_own) || !upgraded_into(directory, object).empty()) return;
+  fail(HALYARD_MISMATCH,
+       "the inner loop's checkpoints '{0}' in {1} have format 1 or 2, which does not say the outer loop's step; to "
+       "repeat this inner loop, remove the folders {0}.0, {0}.1 and so on, and {0}.checkpoints; if they are of this "
+       "step, upgrade them, and rename that last folder to {2}.checkpoints instead of removing it",
+       bare, directory.c_str(), object);
+}
+
 }  // namespace
 
 bool is_old_manifest(ByteView bytes) {
@@ -68,7 +93,7 @@ std::vector<OldFile> old_files_in(const std::filesystem::path& directory, bool s
   throw;
 }
 
-void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member) {
+void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member, bool has_name_of_outer) {
   bool has_manifests = false;  // a restore reports one that cannot be read, if it needs it
   if (member == 0) if_possible([&] { has_manifests = has_old_manifests(object_folder(directory, object)); });
   if (has_manifests)
@@ -82,14 +107,7 @@ void refuse_old_files(const std::filesystem::path& directory, const std::string&
            "the checkpoint {} is not in the format of this version of Halyard; to resume from it, run 'halyard "
            "checkpoint upgrade {}', which keeps the old files; to start afresh, give another directory",
            file.path.c_str(), directory.c_str());
-  const size_t outer_step = object.find(".step-");
-  if (outer_step == std::string::npos) return;
-  for (const OldFile& file : old_files_of(directory, object.substr(0, outer_step), member))
-    if (file.is_finished() && file.has_format_1())
-      fail(HALYARD_MISMATCH,
-           "the inner loop's checkpoint {0} has format 1, which does not say the outer loop's step; remove the folders "
-           "{1}.0, {1}.1 and so on to repeat this inner loop, or let the old version finish",
-           file.path.c_str(), file.object);
+  if (member == 0) refuse_old_inner_files(directory, object, has_name_of_outer);
 }
 
 void refuse_old_local_files(const std::filesystem::path& directory) {

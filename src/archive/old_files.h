@@ -8,7 +8,6 @@
 // Each function throws std::system_error if a folder cannot be read.
 #pragma once
 
-#include <algorithm>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -22,6 +21,8 @@ constexpr Magic kOldManifestMagic{'H', 'A', 'L', 'Y', 'M', 'A', 'N', '3'};
 bool is_old_manifest(ByteView bytes);
 bool has_old_manifests(const std::filesystem::path& object);
 
+constexpr std::string_view kUpgradedPrefix = "upgraded-";
+
 struct OldFile {
   std::filesystem::path path;
   std::string object;  // its name
@@ -29,12 +30,11 @@ struct OldFile {
 
   // It is the same for every member's file of one checkpoint.
   std::string checkpoint() const { return path.stem(); }
-  bool has_format_1() const { return std::ranges::count(checkpoint(), '-') == 3; }  // SEQUENCE-TOKEN-step-STEP
   // One that ends in .tmp may be torn, and the other members may not have written theirs.
   bool is_finished() const { return path.extension() != ".tmp"; }
   // An empty file, which says that the member then left this machine, and its group went on.
   bool is_farewell() const { return path.extension() == ".left"; }
-  std::string name_of_note() const { return "upgraded-" + checkpoint(); }
+  std::string name_of_note() const { return std::string(kUpgradedPrefix) + checkpoint(); }
   bool is_upgraded_in(const std::filesystem::path& directory) const;
 };
 
@@ -43,7 +43,10 @@ std::vector<OldFile> old_files_in(const std::filesystem::path& directory, bool s
 std::vector<OldFile> old_files_of(const std::filesystem::path& directory, const std::string& object, int member);
 
 // Throws HALYARD_MISMATCH, and names the cure, if that member of the object would start afresh beside its old files.
-void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member);
+// An inner loop's name once lacked the steps of the loops around it. From some time in format 2 on it had them, so there
+// the files of the bare name may be those of an outer loop that is called the same.
+void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member,
+                      bool has_name_of_outer = true);
 // The same for a --checkpoint-dir, where not even upgraded ones are read.
 void refuse_old_local_files(const std::filesystem::path& directory);
 

@@ -12,7 +12,9 @@ namespace halyard::archive {
 // stand, and so does a new choice.
 inline bool is_rejected(const Label& label, std::span<const Label> committed, const Wish& wish) {
   if (committed.empty() || wish.has_step || (label.job == wish.job && wish.job != 0)) return false;
-  const uint64_t latest = std::ranges::max_element(committed, {}, &Label::choice)->choice;
+  const Label& last_chosen = *std::ranges::max_element(committed, {}, &Label::choice);
+  if (precedes_ask(last_chosen, wish)) return false;
+  const uint64_t latest = last_chosen.choice;
   const auto continues = [&](const Label& each) { return each.choice == latest && is_ancestor(label, each); };
   return label.choice < latest && !began_after(label, latest) && std::ranges::none_of(committed, continues);
 }

@@ -131,6 +131,12 @@ void Resumer::explain_absence() {
     fail(HALYARD_MISMATCH, "--resume-step asks for step {} of '{}', but {}", wish_.step, quest_.name,
          result_.loss.value_or("there is no such checkpoint; 'halyard checkpoint list' shows the names and steps, and "
                                "NAME:STEP chooses another object's"));
+  if (!result_.loss && wish_.least_choice <= wish_.asked_at &&
+      std::ranges::any_of(committed(), [&](const Label& each) { return each.work != 0 && precedes_ask(each, wish_); }))
+    fail(HALYARD_MISMATCH,
+         "an earlier job had --resume-step {0}:{1}, and ended before it came to '{0}', which has no such checkpoint; "
+         "choose again with --resume-step",
+         quest_.name, wish_.asked_step);
   if (wish_.least_choice != 0 && !result_.loss && !quest_.is_inner && (offer_.passed_over || !history_.held().empty()))
     result_.warnings.push_back(
         fmt::format("'{0}' starts afresh, since --resume-step has taken a loop before it back, or --redo its task; its "
@@ -176,6 +182,10 @@ void Resumer::warn_of_branches(const Label& chosen) {
   };
   if (wish_.has_step && std::ranges::any_of(history_.held(), is_twin))
     result_.warnings.push_back(describe_two_of_a_step(quest_.directory, chosen.step));
+  if (precedes_ask(chosen, wish_))
+    result_.warnings.push_back(fmt::format(
+        "'{}' goes back to step {}, which --resume-step has chosen in an earlier job that ended too soon to do so",
+        quest_.name, chosen.step));
   if (wish_.has_step && chosen.step != wish_.step)
     result_.warnings.push_back(
         fmt::format("an earlier job has gone on from step {}, as --resume-step asks, so this one resumes from step {}",
@@ -183,7 +193,8 @@ void Resumer::warn_of_branches(const Label& chosen) {
 }
 
 void Resumer::begin_timeline() {
-  uint64_t highest_choice = std::max(history_.highest_choice(), wish_.least_choice);
+  const uint64_t date = wish_.asked_at != 0 ? wish_.asked_at : quest_.date_of_asks;
+  uint64_t highest_choice = std::max(history_.highest_choice(), wish_.least_choice == date ? 0 : wish_.least_choice);
   result_.highest_count = std::max(history_.highest_count(), offer_.count);
   for (const std::optional<Label>& each : {offer_.label, offer_.passed_over}) {
     if (!each) continue;
@@ -194,9 +205,12 @@ void Resumer::begin_timeline() {
   result_.timeline = label ? Timeline::after(*label, wish_.job, quest_.timeline)
                            : Timeline::afresh(wish_.job, quest_.timeline, quest_.clock);
   result_.timeline.follow_choice(wish_.least_choice, kStepOfAnotherObject);
+  // It had nothing to go back to, and what it saves now is not to seem older than the ask.
+  if (!label && wish_.least_choice != 0) result_.timeline.follow_choice(wish_.asked_at, wish_.asked_step);
+  const bool is_asked = label && precedes_ask(*label, wish_);
   // Work that takes the place of a damaged choice carries that choice on, or it would count as rejected.
   for (const Label& each : committed())
-    if (!wish_.has_step && (!label || is_ancestor(*label, each)))
+    if (!wish_.has_step && !is_asked && (!label || is_ancestor(*label, each)))
       result_.timeline.follow_choice(each.choice, each.chosen_step);
   if (!label) {
     result_.needs_note = places_.history && !result_.loss && wish_.least_choice > history_.highest_choice() &&
@@ -204,9 +218,10 @@ void Resumer::begin_timeline() {
     return;
   }
   result_.continues_offer = offer_.label && (offer_.label->point == label->point || is_ancestor(*offer_.label, *label));
-  result_.is_chosen_step = wish_.has_step && label->step == wish_.step;
+  result_.is_chosen_step = is_asked || (wish_.has_step && label->step == wish_.step);
   const bool is_choice = result_.is_chosen_step && label->job != wish_.job;
-  if (is_choice) result_.timeline.follow_choice(std::max(highest_choice + 1, quest_.clock), wish_.step);
+  if (is_choice)
+    result_.timeline.follow_choice(std::max(highest_choice + 1, date != 0 ? date : quest_.clock), label->step);
   result_.is_unwritten = is_choice || (!quest_.directory.empty() && !history_.has_copy_of(*label) &&
                                        (result_.is_chosen_step || history_.is_due(*label, quest_.directory_interval)));
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "archive/patience.h"
+
 namespace halyard::archive {
 namespace {
 
@@ -25,16 +27,27 @@ std::vector<size_t> best_first(std::span<const Label> labels) {
   return order;
 }
 
-enum class Fit { kOwnSave, kChosenStep, kAfterTheSameChoice, kAny, kNone };
+enum class Fit { kOwnSave, kChosenStep, kAfterTheSameChoice, kAny, kAskedStep, kNone };
 
 Fit fit_of(const Label& label, const Wish& wish) {
   if (label.job == wish.job && wish.job != 0) return Fit::kOwnSave;
+  if (precedes_ask(label, wish))
+    return label.step == wish.asked_step && wish.least_choice <= wish.asked_at ? Fit::kAskedStep : Fit::kNone;
   if (!wish.has_step) return label.choice >= wish.least_choice ? Fit::kAny : Fit::kNone;
   if (label.step == wish.step) return Fit::kChosenStep;
   return label.choice != 0 && label.chosen_step == wish.step ? Fit::kAfterTheSameChoice : Fit::kNone;
 }
 
 }  // namespace
+
+// Each host dates the ask by its own clock, so the one that has carried it out may have had an earlier date.
+bool precedes_ask(const Label& label, const Wish& wish) {
+  constexpr uint64_t kSkew = kMostClockSkew / 1us;
+  const bool is_its_result =
+      label.choice != 0 && label.chosen_step == wish.asked_step && label.choice + kSkew > wish.asked_at;
+  const bool is_own = label.job == wish.job && wish.job != 0;
+  return label.choice < wish.asked_at && !began_after(label, wish.asked_at) && !is_its_result && !is_own;
+}
 
 std::vector<size_t> choose(std::span<const Label> labels, const Wish& wish) {
   const auto fit = [&](size_t each) { return fit_of(labels[each], wish); };

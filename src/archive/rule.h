@@ -17,9 +17,15 @@ struct Wish {
   // A loop around this one, or before it, has gone on from this choice. What was saved without it is of the branch that
   // the user has left.
   uint64_t least_choice = 0;
+  // The date and the step of an earlier job's ask, if the user has chosen no step now. See asks.h.
+  uint64_t asked_at = 0;
+  uint64_t asked_step = 0;
 
   bool operator==(const Wish&) const = default;
 };
+
+// Whether it is from before the wish's ask, which is then still to be carried out.
+bool precedes_ask(const Label& label, const Wish& wish);
 
 // The indices of those that may be restored, the best first. A descendant comes before its ancestors. Between branches
 // the user's later choice decides, and then the greater distance. Of two copies of one checkpoint the first stays

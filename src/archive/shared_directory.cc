@@ -54,6 +54,8 @@ class SharedDirectory::Protocol {
   void accept() const;
   Ownership ownership() const { return {options_, held_since_}; }
   const History& history() const { return history_; }
+  const Asks& asks() const { return asks_; }
+  void withdraw_choice(const Label& label);
   std::optional<Label> restore(ByteSpan state, const Wish& wish, const Rival& rival);
   bool has_recut() const { return has_recut_; }
   const GapValues& gaps() const { return gaps_; }
@@ -73,6 +75,7 @@ class SharedDirectory::Protocol {
     uint64_t run = 0;
     uint64_t member_folders = 0;
     uint64_t held_since = 0;
+    uint64_t asks = 0;              // how many follow this
     std::array<char, 120> claim{};  // its name, which ends in a zero
   };
 
@@ -110,6 +113,7 @@ class SharedDirectory::Protocol {
   void make_again_if_removed() const;
   void look_around() const;
   Start claim();
+  Bytes with_asks(Start start) const;
   IdWords enter(const Start& start);
   History take_inventory(const std::vector<IdWords>& seen);
   std::optional<Manifest> first_whole_manifest(const std::vector<Held>& among);
@@ -151,6 +155,7 @@ class SharedDirectory::Protocol {
   uint64_t run_ = 0;
   size_t member_folders_ = 0;  // that earlier jobs have left
   History history_;
+  Asks asks_;
   std::optional<CheckpointId> verified_;  // the latest that these members have read or written
   std::vector<CheckpointId> withdrawn_;   // their manifests have just gone
   CommandIdentity previous_command_;
@@ -162,7 +167,10 @@ class SharedDirectory::Protocol {
 void SharedDirectory::Protocol::open() try {
   is_open_ = false;
   if (options_.was_used && run_ == 0) rounds_.run([] {}, using_it([&] { return make_again_if_removed(), Bytes(); }));
-  const Bytes start = rounds_.run(using_it([&] { look_around(); }), using_it([&] { return decision_of(claim()); }));
+  const Bytes start = rounds_.run(using_it([&] { look_around(); }), using_it([&] { return with_asks(claim()); }));
+  ValueReader noted(start);
+  asks_.resize(noted.get<Start>().asks);
+  for (Ask& each : asks_) each = noted.get<Ask>();
   history_ = History::decode(
       rounds_.run<IdWords>(using_it([&] { return enter(ValueReader(start).get<Start>()); }),
                            using_it([&](const std::vector<IdWords>& seen) { return take_inventory(seen).encode(); })));
@@ -202,7 +210,7 @@ void SharedDirectory::Protocol::make_again_if_removed() const {
 // A folder that the job has used is no new name, so one that is missing is not waited for. A job that goes on without
 // it comes here at every save.
 void SharedDirectory::Protocol::look_around() const {
-  refuse_old_files(options_.directory, options_.name, options_.member);
+  refuse_old_files(options_.directory, options_.name, options_.member, options_.has_name_of_outer);
   if (options_.was_used && run_ == 0 && !std::filesystem::exists(object()))
     throw std::system_error(
         ENOENT, std::generic_category(),
@@ -236,6 +244,14 @@ SharedDirectory::Protocol::Start SharedDirectory::Protocol::claim() {
         yield_to_intruder();
   manifests_.enter({start.run, options_.incarnation, holder_});
   return start;
+}
+
+Bytes SharedDirectory::Protocol::with_asks(Start start) const {
+  const Asks asks = note_asks(options_.directory, options_.asks);
+  start.asks = asks.size();
+  Bytes bytes = decision_of(start);
+  std::ranges::copy(std::as_bytes(std::span(asks)), std::back_inserter(bytes));
+  return bytes;
 }
 
 // Returns the latest checkpoint of which this member sees its part and the manifest.
@@ -463,6 +479,19 @@ void SharedDirectory::Protocol::note_fresh_start(uint64_t choice) {
   rounds_.run([] {}, failing_to("record that --resume-step or --redo has left the checkpoints in", write_note));
 }
 
+// The note goes first, since a job would be refused for one that has no checkpoint.
+void SharedDirectory::Protocol::withdraw_choice(const Label& label) {
+  const CheckpointId id{run_, options_.incarnation, label.point.count, label.step};
+  const auto withdraw = [&] {
+    if (const auto note = note_of_choice(label)) manifests_.remove(*note);
+    withdraw_manifest(id);
+    Folder::reach_own(object()).sync();
+    return decision_of(words_of(id));
+  };
+  note_withdrawn(rounds_.run([] {}, writing(withdraw)));
+  remove_unwanted_parts();
+}
+
 void SharedDirectory::Protocol::withdraw_manifest(const CheckpointId& id) const {
   parts_.remove(file_name(id, kMarkSuffix));
   manifests_.remove(file_name(id, kManifestSuffix));
@@ -521,6 +550,8 @@ SharedDirectory::SharedDirectory(Options options, Team& team)
 SharedDirectory::~SharedDirectory() = default;
 
 const History& SharedDirectory::history() const { return protocol_->history(); }
+const Asks& SharedDirectory::asks() const { return protocol_->asks(); }
+void SharedDirectory::withdraw_choice(const Label& label) { protocol_->withdraw_choice(label); }
 std::optional<Label> SharedDirectory::restore(ByteSpan state, const Wish& wish, const Rival& rival) {
   return protocol_->restore(state, wish, rival);
 }

@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 
+#include "archive/asks.h"
 #include "archive/claim.h"
 #include "archive/history.h"
 #include "archive/part.h"
@@ -55,9 +56,11 @@ class SharedDirectory {
     bool is_same_work = false;  // as that of any command whose files it finds
     uint64_t outer = 0;         // as in Manifest
     bool is_in_described_loop = false;
+    bool has_name_of_outer = false;  // a loop around it is called the same
     // The hosts have a checkpoint of this job, so it can take the directory back from one that has saved there since.
     bool has_own_state = false;
     uint64_t launch = 0;  // as in TwinGuard
+    Asks asks{};          // this job's, which opening notes
     // It is called for each claim that member 0 has made.
     std::function<void(const LastingClaim& claim, uint64_t mount)> on_claimed{};
   };
@@ -69,6 +72,8 @@ class SharedDirectory {
   ~SharedDirectory();
 
   const History& history() const;
+  // All that the directory had when it was opened.
+  const Asks& asks() const;
 
   // Reads this member's state, of Layout::state_bytes, from the best checkpoint that is whole at every member, unless
   // the rival is better. Those that prove damaged are noted in the history. It throws HALYARD_NO_RESOURCES if a file
@@ -96,6 +101,9 @@ class SharedDirectory {
   // HALYARD_NO_RESOURCES if any member cannot write. The latest checkpoint is then untouched, and a later save tries
   // again. So is the one before, unless the disk is full and another branch has taken the room for a third.
   void save(const Label& label, ByteView part);
+
+  // Collective. It takes back the latest save, and the choice that was first recorded by it.
+  void withdraw_choice(const Label& label);
 
   // Says that the job has finished with the object. Do not call it after a failure: the claim that stays gives the
   // job's next incarnation the right of way over a job that has been submitted meanwhile. It does not throw.

@@ -80,6 +80,7 @@ struct Launch {
   Time began = now();               // the world's first start
   uint64_t folder = 0;              // as in Welcome
   uint64_t folder_around_disk = 0;  // likewise
+  uint64_t disk = 0;                // likewise
   std::vector<GridCuts> cuts{};
 
   bool has_store() const { return page != nullptr; }

@@ -98,15 +98,16 @@ struct Welcome {
   JobId lasting_job = 0;            // the same in every incarnation
   uint64_t folder = 0;              // the launcher's CommandIdentity::folder
   uint64_t folder_around_disk = 0;  // the same, if --checkpoint-dir is given within it
-  HostIndex host = 0;               // the launcher's own index
-  uint32_t launcher_id = 0;         // see Endpoint; if zero, this and `host` are taken from the table
-  uint32_t restarts = 0;            // the job has --restarts
-  Incarnation incarnation = 0;      // what halyard_incarnation gives
-  uint32_t failures = 0;            // the world's restarts so far, without the moves
-  uint32_t restarts_in_a_row = 0;   // since the latest save that was progress
-  uint32_t seconds_run = 0;         // since the world's first start
-  uint32_t hosts = 0;               // how many the incarnation runs on
-  uint32_t spans_a_cut = 0;         // an earlier task has found two of them cut from each other
+  uint64_t disk = 0;                // a digest of the name of --checkpoint-dir, or 0
+  uint64_t time_run = 0;     // since the world's first start, in nanoseconds; a host that came later may be 1 s short
+  HostIndex host = 0;        // the launcher's own index
+  uint32_t launcher_id = 0;  // see Endpoint; if zero, this and `host` are taken from the table
+  uint32_t restarts = 0;     // the job has --restarts
+  Incarnation incarnation = 0;     // what halyard_incarnation gives
+  uint32_t failures = 0;           // the world's restarts so far, without the moves
+  uint32_t restarts_in_a_row = 0;  // since the latest save that was progress
+  uint32_t hosts = 0;              // how many the incarnation runs on
+  uint32_t spans_a_cut = 0;        // an earlier task has found two of them cut from each other
   Kind kind = Kind::kWhole;
   Verdict verdict;                 // with HALYARD_PEER_FAILED
   std::array<char, 248> reason{};  // with any other failure; ends in a zero

@@ -127,9 +127,10 @@ class Launched final : public Bootstrap {
                .failures = welcome.failures,
                .restarts_in_a_row = welcome.restarts_in_a_row,
                .hosts = std::max(welcome.hosts, 1U),
-               .began = now() - std::chrono::seconds(welcome.seconds_run),
+               .began = now() - Duration(welcome.time_run),
                .folder = welcome.folder,
                .folder_around_disk = welcome.folder_around_disk,
+               .disk = welcome.disk,
                .cuts = cuts_in_words({reinterpret_cast<const int64_t*>(page_.data() + sizeof(LauncherPage)),
                                       (page_.size() - sizeof(LauncherPage)) / sizeof(int64_t)})};
     world_incarnation = welcome.incarnation;

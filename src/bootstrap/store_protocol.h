@@ -9,6 +9,7 @@
 #include <array>
 #include <cstdint>
 
+#include "archive/asks.h"
 #include "archive/rule.h"
 #include "base/command.h"
 #include "halyard/status.h"
@@ -73,6 +74,9 @@ struct StoreRequest {
     // lies
     // in the socket that this may carry. It is answered at once.
     kMarkAtEnd,
+    // The host's disk is to note `ask`, if that has a date. The answer has the disk's ask with the index `count`, and
+    // as its `count` how many there are.
+    kAskAt,
   };
   enum class Accepted : uint32_t {
     kAfresh,     // from the initial state, or from another branch than the store has
@@ -102,6 +106,7 @@ struct StoreRequest {
   archive::Wish wish{};          // of kRestore
   uint64_t patience = 0;         // of kRestore: nanoseconds within which an answer still counts as prompt
   uint64_t step_time = 0;        // of kSave: the nanoseconds that a step takes, or 0
+  archive::Ask ask{};            // of kAskAt
 
   // The rest is the same in every request about an object, from every member.
   uint32_t is_same_work = 0;  // HALYARD_SAME_WORK: an earlier job's checkpoint is taken whatever its command
@@ -145,6 +150,7 @@ struct StoreAnswer {
   uint64_t step_time = 0;    // of a restore: as in the object's latest kSave on this host
   // Of a restore: the memory that this host has yet to take for shards, in hundredths of one part.
   uint64_t shards_to_come = 0;
+  archive::Ask ask{};              // of kAskAt
   std::array<char, 944> reason{};  // ends in a zero
 };
 

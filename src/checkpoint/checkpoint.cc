@@ -77,6 +77,7 @@ uint64_t Checkpoint::restore(Use use) try {
   if (!options_.directory.empty()) await_end_of_former_ranks(session_.agent());
   const Start start = begin(use);
   memory_.end_choices();
+  SideFiles::set_lasting_work(options_.lasting_work(session_.launch().disk));
   const OwnWork work(session_);
   Restore(*this, use, start).run();
   initial_state::note_left(stored_object());
@@ -85,7 +86,10 @@ uint64_t Checkpoint::restore(Use use) try {
 } catch (const Error& error) {
   if (error.status() == HALYARD_MISMATCH)
     session_.agent().bootstrap().report({.kind = Report::Kind::kRestoreRefused}, {});
-  if (error.status() != HALYARD_NO_CHECKPOINT && error.status() != HALYARD_PEER_FAILED) files_.put_back();
+  if (error.status() != HALYARD_NO_CHECKPOINT && error.status() != HALYARD_PEER_FAILED) {
+    files_.put_back();
+    if (storage_) storage_->withdraw_ask();
+  }
   throw;
 }
 
@@ -123,6 +127,7 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     if (storage_) return;
     memory_.require_whole_marks();
     words.wish = registry_.choices.wish_for(options_, agent.settings());
+    words.wish.may_be_asked = registry_.choices.knows_of_asks(session_);
     if (const std::optional<Error> error = error_of([&] { registry_.identities.claim(options_, members); })) {
       if (error->status() == HALYARD_INVALID_ARGUMENT)
         agent.bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
@@ -150,7 +155,9 @@ Checkpoint::Start Checkpoint::begin(Use use) {
   if (storage && words.declares_inputs) options_.inputs->finish_reading(agreement, session_, words.inputs);
   if (storage) storage->set_provenance(options_.inputs->provenance(session_.launch().job));
   if (storage) registry_.choices.match_listed_name(words.wish, stored_object(), agent.settings());
-  if (storage) storage->set_wish(words.wish);
+  if (storage && words.wish.may_be_asked)
+    words.wish.ask = registry_.choices.agree_on_ask(agreement, session_, options_);
+  if (storage) storage->set_wish(words.wish, registry_.choices.own_asks(session_));
   if (storage) catch_up_ = std::make_unique<CatchUp>(registry_.catch_ups, session_, *storage, present_step_);
   if (storage) storage_ = std::move(storage);
   are_inputs_declared_ = words.declares_inputs != 0;
@@ -199,6 +206,8 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
   in_session([&] {
     present_step_ = step;
     files_.on_call(step, is_step);
+    if (std::exchange(meets_at_point_, false) && !(rehearsal_ && is_symmetric_))
+      start_save(step, Reason::kLook);  // so that none goes on until every file has gone back
     storage_->odometer().pass(step);
     memory_.end_choices();
     if (is_new_step || calls_ == 0) step_clock_.note_step(session_.agent().recorder(), step, calls_ == 0);
@@ -259,14 +268,19 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
               .reason = reason,
               .is_periodic = is_periodic,
               .follows_cheap = outcome_.saved.has_skipped_directory};
+  const bool is_of_a_call = reason == Reason::kUsual || reason == Reason::kMove;
+  // Files that members remove for each other are noted only while all stand still.
+  const bool meets_for_files = is_of_a_call && are_files_shared_;
   if (reason != Reason::kLook) {
     const OwnWork work(session_);
     pacer_->on_save_began();
-    if (reason != Reason::kInitialState && reason != Reason::kAgain) files_.begin_save();  // before their copy
+    if (is_of_a_call && !meets_for_files) files_.begin_save();  // before their copy
     step_in_hand_ = step;
   }
   const bool meets =
-      reason == Reason::kMove || (reason != Reason::kInitialState && reason != Reason::kAgain && is_symmetric_);
+      reason == Reason::kMove || reason == Reason::kLook || meets_for_files || (is_of_a_call && is_symmetric_);
+  const bool awaits_vote = !meets && is_of_a_call && files_.save().has_removed_anothers;
+  const auto voted = std::make_shared<Event>();
   if (meets) barrier_->prepare();
   if (!meets && reason == Reason::kUsual) copy_time_ = copy_state();
   const uint64_t position = mix(calls_, step);
@@ -276,20 +290,25 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
   task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-save", [=, this] {
     const ScopedSpan whole(session_.agent().recorder(), Span::Kind::kSaveInBackground, step);
     if (may_be_catching_up) catch_up_->join();
-    complete_save(position, siblings, meets);
+    complete_save(position, siblings, meets, *voted);
     catch_up_->begin();
     is_task_saving_ = false;
   });
   is_saving_ = true;
+  if (awaits_vote) barrier_->await_alone(*voted);
   if (!meets) return;
   barrier_->around(reason != Reason::kMove, [&](bool have_all_come) {
+    if (meets_for_files) {
+      const OwnWork work(session_);
+      files_.begin_save(true);
+    }
     if (rehearsal_ && is_symmetric_ && have_all_come) rehearsal_->look();
     if (reason != Reason::kLook && (have_all_come || !is_symmetric_)) copy_time_ = copy_state();
   });
 }
 
 // On the background thread. Nothing leaves any member until all are known to have a good snapshot of one step.
-void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets) {
+void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets, Event& voted) {
   const SnapshotBarrier::Outcome met = meets ? barrier_->meet() : SnapshotBarrier::Outcome();
   catch_up_->join();
   FileSave& files = files_.save();
@@ -298,7 +317,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   struct {
     Unanimous position, siblings;
     SnapshotBarrier::Outcome barrier;
-    uint64_t distance, choice, flush_error, first_warner, is_asked;
+    uint64_t distance, choice, flush_error, first_warner, is_asked, has_closed_any, has_removed_anothers;
     RecutVote::Words recut;
   } vote{Unanimous(position),
          Unanimous(siblings),
@@ -308,12 +327,17 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
          static_cast<uint64_t>(files.error),
          warner,
          !outcome_.is_periodic,
+         files.has_closed_any,
+         files.has_removed_anothers,
          recut_vote_.cast(storage_->layout(), files.notes, files.declared.notes)};
   messenger_.maximum(vote);
+  voted.set();
+  are_files_shared_ |= vote.has_closed_any && vote.has_removed_anothers && group().members().size() > 1;
+  files.declared.notes.are_shared = are_files_shared_;
   const OwnWork work(session_);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");
-  if (meets && is_symmetric_) barrier_->learn(vote.barrier);
+  if (meets && (is_symmetric_ || outcome_.reason == Reason::kUsual)) barrier_->learn(vote.barrier);
   outcome_.has_missed_barrier = vote.barrier.is_missed != 0;
   outcome_.have_same_siblings = vote.siblings.holds();
   if (rehearsal_ && meets && is_symmetric_) rehearsal_->note({outcome_.step}, outcome_.has_missed_barrier);

@@ -67,6 +67,8 @@ class Checkpoint {
   // After an error that ends a loop. Unless every member has just been given it, this breaks the group, so that the
   // others do not wait for this member.
   void abandon();
+  // A member has failed, and the process may end at once.
+  void interrupt() { files_.interrupt(); }
   // Waits for the save that is under way, since the other members need this one's part in it. Only destruction may
   // follow. Throws, once all is done, if a save has failed and no call has reported that.
   enum class Work : uint8_t { kUnfinished, kDone, kDoneAndDestroyed };
@@ -103,7 +105,7 @@ class Checkpoint {
   void save_for_move(uint64_t step, uint64_t move);
   Duration copy_state();
   void start_save(uint64_t step, Reason reason, uint64_t move = 0, bool is_periodic = false);
-  void complete_save(uint64_t position, uint64_t siblings, bool meets);
+  void complete_save(uint64_t position, uint64_t siblings, bool meets, Event& voted);
   void finish_save();
   void report_failed_save();
   void stop();
@@ -128,7 +130,9 @@ class Checkpoint {
   std::optional<Error> save_error_;           // every member has it, and reports it at the same call
   std::optional<uint64_t> call_of_report_;    // the latest at which one was reported
   bool is_symmetric_ = false;                 // some member keeps memory that others can write
-  bool is_saving_ = false;                    // until the program's thread has seen the outcome
+  bool are_files_shared_ = false;  // one member has closed a declared file, and one removes what others have written
+  bool meets_at_point_ = false;    // they were so at the restored save, and no call has come since
+  bool is_saving_ = false;         // until the program's thread has seen the outcome
   std::atomic<bool> is_task_saving_ = false;
   bool are_inputs_declared_ = false;  // by some member
   // It is one of many loops, such as shots, which may each be too short to be worth a save. So it makes no snapshot

@@ -140,8 +140,15 @@ void read_inputs(Agreement& agreement, const Session& session, std::span<Input> 
   if (most > 0) read_in_teams(agreement, session, readings, most);
 }
 
-bool was_changed_since_the_start(const Input& input) {
-  return error_of([&] { require_unchanged_since_the_start(input); }).has_value();
+bool was_changed_since_the_start(const Input& input, const Launch& launch) {
+  const auto job_began =
+      std::chrono::system_clock::now() - std::chrono::floor<std::chrono::microseconds>(now() - launch.began);
+  bool is_of_earlier_start = false;
+  const std::optional<Error> error = error_of([&] {
+    require_unchanged_since_the_start(input);
+    is_of_earlier_start = world_incarnation > 0 && InputListing(input.path).changed_after(job_began);
+  });
+  return error || is_of_earlier_start;
 }
 
 uint64_t outline_since_the_start(const std::filesystem::path& path) try {

@@ -14,9 +14,9 @@ class Session;
 
 // Collective. Fills in their sizes and digests. Members that name one large file each read a share of it.
 void read_inputs(Agreement& agreement, const Session& session, std::span<archive::Input> inputs);
-// Of this process. It does not throw.
-bool was_changed_since_the_start(const archive::Input& input);
-// As in InputListing, if that has been the same since then, and any change would alter it. Otherwise 0.
+// Of the job. It does not throw.
+bool was_changed_since_the_start(const archive::Input& input, const Launch& launch);
+// As in InputListing, if that has been the same since this process began, and any change would alter it. Otherwise 0.
 uint64_t outline_since_the_start(const std::filesystem::path& path);
 
 class DeclaredInputs {

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "archive/inputs.h"
-#include "base/settings.h"
+#include "checkpoint/session/session.h"
 
 namespace halyard::checkpoint {
 

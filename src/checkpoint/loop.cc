@@ -40,6 +40,7 @@ std::optional<uint64_t> Loop::next(int outcome) {
   const Agent& agent = checkpoint_.group().agent();
   if ((error ? error->status() : outcome) == HALYARD_PEER_FAILED && is_incarnation_over(agent)) {
     if (was_in_body) agent.bootstrap().report_milestone(Milestone::kInterrupted, step);
+    checkpoint_.interrupt();
     exit_if_restarting(agent);
   }
   checkpoint_.abandon();

@@ -148,7 +148,10 @@ void Checkpoint::Restore::take_over() {
     if (!object_.may_never_save_) storage_.prepare_spare();
     if (saves_start() || loaded_.is_unwritten) files.begin_save(), object_.copy_time_ = object_.copy_state();
   });
-  agreement_.maximum_of_each({});
+  uint64_t are_files_shared = files.were_shared();
+  agreement_.maximum(are_files_shared);
+  object_.are_files_shared_ |= are_files_shared != 0;
+  object_.meets_at_point_ = are_files_shared != 0;
 }
 
 // What held the state is freed before the spare snapshot is made.
@@ -174,6 +177,7 @@ void Checkpoint::Restore::accept() {
   const bool goes_on = loaded_.state || starts_;
   if (goes_on) storage_.accept(loaded_);
   object_.registry_.choices.note(storage_.choice());
+  object_.registry_.choices.learn(storage_.asks_in_directory());
   if (loaded_.state && session_.stored().is_same_work) {
     object_.task_ = std::make_unique<BackgroundTask>(object_.messenger_, "halyard-disk",
                                                      [&storage = storage_] { storage.note_same_work(); });

@@ -97,6 +97,19 @@ bool SnapshotBarrier::await(Event& event, Duration patience) {
   return true;
 }
 
+void SnapshotBarrier::await_alone(Event& all_came) {
+  Session& session = messenger_.session();
+  const Time began = now();
+  const Time deadline = began + session.agent().settings().startup_timeout;
+  while (!has_waited_in_vain_ && !all_came.wait_for(kPromptCheckPeriod)) {
+    session.check();
+    give_mpi_a_turn();
+    if (now() < began + kLongSnapshotWait) continue;
+    has_waited_in_vain_ = now() >= deadline || session.group().groups().standstill().includes(
+                                                   Standstill::Wait::kInCreation, began, deadline);
+  }
+}
+
 void SnapshotBarrier::learn(const Outcome& outcome) {
   const std::lock_guard lock(barriers_.mutex_);
   SnapshotBarriers::Misses& misses = barriers_.misses_.at(kind_);

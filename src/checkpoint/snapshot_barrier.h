@@ -61,6 +61,9 @@ class SnapshotBarrier {
   Outcome meet();
   // `copy` is told whether all have come. With `may_rest`, a barrier that keeps being missed is not always tried.
   void around(bool may_rest, FunctionRef<void(bool have_all_come)> copy);
+  // For a member that must not go on before `all_came`, though the others make no barrier. Once it has waited in vain,
+  // it waits no more.
+  void await_alone(Event& all_came);
   // After `around`: whether this member saw all come and copy.
   bool has_met() const { return meeting_->outcome.is_missed == 0; }
   // Takes the merged outcome.
@@ -93,6 +96,7 @@ class SnapshotBarrier {
   uint64_t number_ = 0;  // of the latest barrier
   uint64_t listened_for_ = 0;
   uint64_t let_go_ = 0;
+  bool has_waited_in_vain_ = false;
 };
 
 }  // namespace halyard::checkpoint

@@ -92,6 +92,33 @@ class Choices(Test):
             self.assert_refused(ran := self.job(4), "--resume-step cannot record that step 4 is chosen")
             self.assertEqual(ran.restores("first"), [])
 
+    def test_nor_does_it_send_the_next_job_back(self) -> None:
+        for full, option in itertools.product(("local", "shared"), (4, "first:4")):
+            self.begin(ONE, "local", "shared")
+            self.job()
+            self.fill(full)
+            self.assert_refused(self.job(option), "cannot")
+            Path(full, "filler").unlink()
+            self.assertEqual(self.job().restores("first"), [6])
+
+    def test_a_choice_that_its_job_never_comes_to_is_carried_out_once(self) -> None:
+        for places, hosts in (["local"], 1), (["shared"], 1), (["local", "shared"], 3):
+            self.begin(LATER, *places, hosts=hosts, ranks=3)
+            self.job()
+            self.job("second:4", hold=1)
+            self.assertEqual(self.job().result(), "A" * 9 + "C" * 3)
+            self.assertEqual(self.job().restores("second"), [6])
+
+    def test_a_mistyped_step_blocks_the_next_job_only_if_nobody_has_been_told(self) -> None:
+        for place in "local", "shared":
+            self.begin(LATER, place)
+            self.job()
+            self.assert_refused(self.job("second:3"), "no such checkpoint")
+            self.assertEqual(self.job().restores("second"), [6])
+            self.job("second:3", hold=1)
+            self.assert_refused(self.job(), "an earlier job had --resume-step second:3")
+            self.assertEqual(self.job("second:4").restores("second"), [4])
+
     def test_a_step_with_no_name_is_not_that_of_a_loop_that_is_only_one_ranks_first(self) -> None:
         self.begin([["first", 7, 2], ["second", 7, 2]], "shared", ranks=3, subgroup=1)
         self.job()

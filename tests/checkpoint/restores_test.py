@@ -384,6 +384,18 @@ class OwnRestarts(Test):
             self.assertEqual([job.launchers[host].wait() for host in (1, 2)], [0, 0], job)
             self.assertEqual((job.launchers[1].out + job.launchers[2].out).splitlines(), ["from 5", "result 12"])
 
+    def test_a_whole_group_that_moves_there_does_not_start_afresh_in_silence(self) -> None:
+        text = COUNT.replace('hold("go")', 'halyard.incarnation() or (checkpoint.wait(), halyard.world.barrier(), hold("never"))')
+        for name in "build-0.py", "build-1.py":
+            self.write(text.replace("interval_steps=5", "interval_steps=5, group=halyard.Group([halyard.rank()])"), name)
+        choice = '[ $HALYARD_RANK = 0 -a -e moved ] && exec $PYTHON build-1.py 1; exec $PYTHON build-0.py 1'
+        job = self.start("-c", choice, program="sh", ranks=3, hosts=3, options="--restarts 1", DIRECTORY="", HOLD=5)
+        job.await_matches("holding", 1)
+        (self.folder / "moved").touch()
+        job.launchers[0].process.kill()
+        self.assertEqual([job.launchers[host].wait() for host in (1, 2)], [0, 0], job)
+        self.assertRegex(job.launchers[1].err + job.launchers[2].err, "starts afresh, though step 5 of that name was saved by .*build-0")
+
     def test_a_state_that_a_scripts_next_program_has_saved_by_mistake_is_refused(self) -> None:
         for name in "forward.py", "adjoint.py":
             self.write(COUNT.replace('hold("go")', "die_once()"), name)

@@ -7,6 +7,7 @@ import stat
 import subprocess
 import sys
 import tarfile
+import textwrap
 import unittest
 from pathlib import Path
 
@@ -68,8 +69,33 @@ loop(saving("later"), lambda step: reach(f"later{step}"))""")
         self.program("""
             declared().close()
             loop(saving(), lambda step: (WRITES and step in (2, 7) and os.system("rm report" if step == 2 else "echo new >report"), reach(step)))""")
-        self.assert_in_doubt(self.job("11"), "the file 'report'")
-        self.assertEqual(self.text(), "new\n")
+        self.assert_right(self.job("6 11"), "new\n")
+
+    def test_one_that_steps_write_again_by_other_means_goes_back(self) -> None:
+        for change, expected in ('"a").write(f"{step}\\n")', "0\n" + numbers(12)), ('"r+").write(str(int(open("report").read()) + 1))', "12"):
+            self.program(f"""
+                with declared() as file:
+                    print(0, file=file)
+                loop(saving(), lambda step: (WRITES and open("report", {change}, reach(step)))""")
+            self.assert_right(self.job("7 11"), expected)
+
+    def test_one_that_is_open_by_other_means_at_the_save_is_named(self) -> None:
+        self.program("""
+            declared().close()
+            file = open("report" if WRITES else os.devnull, "a")
+            print("heading", file=file, flush=True)
+            loop(saving(), lambda step: (print(step, file=file), reach(step, file)))""")
+        self.assert_in_doubt(self.job("8"), "the file 'report'")
+
+    def test_side_files_of_other_work_stay_until_that_has_ended_and_do_not_pile_up(self) -> None:
+        self.program(ONE_LOOP)
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        counts = set()
+        for directory in None, "saved too", None:
+            self.lines(self.job(STEPS=3, **{"DIRECTORY": directory} if directory else {}))
+            counts.add(len(self.side_files()))
+        self.assertEqual(len(counts), 1)
+        self.assert_right(self.job(DIRECTORY="saved"), WHOLE)
 
     def test_another_job_opens_it_between_finalize_and_exit(self) -> None:
         self.write("halyard.init(); halyard.open_file('report'); os._exit(1)", "other.py")
@@ -149,6 +175,37 @@ class Points(FilesTest):
         self.program(text.format(f"print(step, file=file), {self.SAVE}"))
         self.assert_right(self.job("end"), WHOLE + "heading\nend\n")
         self.assert_in_doubt(self.job("11"), "the file 'report' may have a heading twice")
+
+    def test_or_that_is_all_of_the_last_line(self) -> None:
+        text = self.BY_HAND.replace('print("heading"', 'first or print("heading"').replace('print("end"', 'print("heading"')
+        self.program(text.format(f"print(step, file=file), {self.SAVE}"))
+        self.assert_right(self.job("end"), WHOLE + "heading\n")
+        self.assert_in_doubt(self.job("11"), "the file 'report' may have a heading twice")
+
+    def test_a_line_after_the_only_save_is_named(self) -> None:
+        self.program(self.BY_HAND.format("step == 3 and (checkpoint.save(4), checkpoint.wait()), print(step, file=file)"))
+        self.assert_in_doubt(self.job("3"), "the file 'report' is written between a save by hand")
+
+    def test_a_line_before_a_save_that_is_not_repeated_is_named(self) -> None:
+        save, line = "step == 4 and not first and (checkpoint.save(4), checkpoint.wait())", "print(step, file=file)"
+        self.program(self.BY_HAND.format(f"{line}, {save}"))
+        self.assert_in_doubt(self.job("6"), "the file 'report' has a line from before a save by hand again")
+        self.program(self.BY_HAND.format(f"{save}, {line}"))
+        self.assert_right(self.job("6"), WHOLE + "end\n")
+
+    NO_STEP_CALLS = """
+        def work(first):
+            {}
+            for step in range(first, 12):
+                print({}, file=file), checkpoint.save(step + 1), checkpoint.wait(), reach(step)
+        file, checkpoint = declared(), saving(interval=0)
+        checkpoint.run(work)"""
+
+    def test_a_heading_in_a_loop_with_no_step_calls_is_named_but_not_a_trace_of_zeros(self) -> None:
+        self.program(self.NO_STEP_CALLS.format('print("heading", file=file)', "step"))
+        self.assert_in_doubt(self.job("6"), "the file 'report' has a line from before a save by hand again")
+        self.program(self.NO_STEP_CALLS.format("", "0"))
+        self.assert_right(self.job("6"), "0\n" * 12)
 
     def test_a_save_by_hand_within_a_step(self) -> None:
         self.program(self.BY_HAND.format("print(step, file=file), step == 4 and (checkpoint.save(step), checkpoint.wait())"))
@@ -365,22 +422,19 @@ class OpenBugs(FilesTest):
         self.assertTrue(status == IN_DOUBT or self.text() == expected, f"status {status}, and other bytes: {errors}")
 
     def test_line_after_the_only_save(self) -> None:
-        self.program(Points.BY_HAND.format("step == 3 and (checkpoint.save(4), checkpoint.wait()), print(step, file=file)"))
+        """It is the writer that dies."""
+        self.program("WRITES = not WRITES" + textwrap.dedent(Points.BY_HAND).format("step == 3 and (checkpoint.save(4), checkpoint.wait()), print(step, file=file)"))
         self.assert_right_or_named("3", WHOLE + "end\n")
 
     def test_line_before_a_save_that_is_not_repeated(self) -> None:
-        self.program(Points.BY_HAND.format("print(step, file=file), step == 4 and not first and (checkpoint.save(4), checkpoint.wait())"))
-        self.assert_right_or_named("6", WHOLE + "end\n")
+        """Its lines are all alike."""
+        self.program(Points.BY_HAND.format("print(0, file=file), step == 4 and not first and (checkpoint.save(4), checkpoint.wait())"))
+        self.assert_right_or_named("6", "heading\n" + "0\n" * 12 + "end\n")
 
     def test_heading_in_a_loop_with_no_step_calls(self) -> None:
-        self.program("""
-            def work(first):
-                print("heading", file=file)
-                for step in range(first, 12):
-                    print(step, file=file), checkpoint.save(step + 1), checkpoint.wait(), reach(step)
-            file, checkpoint = declared(), saving(interval=0)
-            checkpoint.run(work)""")
-        self.assert_right_or_named("6", WHOLE)
+        """It differs at each start."""
+        self.program(Points.NO_STEP_CALLS.format('print("start", halyard.incarnation(), file=file)', "step"))
+        self.assert_right_or_named("6", "start 0\n" + numbers(12))
 
     def test_another_rank_removes_it_during_a_save(self) -> None:
         self.program("""
@@ -403,8 +457,8 @@ class OpenBugs(FilesTest):
 
     def test_added_file_that_steps_append_to(self) -> None:
         self.program("""
-            file = halyard.add_file(open("report" if WRITES else os.devnull, "a"))
-            loop(saving(), lambda step: (print(step, file=file), reach(step, file)))""")
+            file = halyard.add_file(open("report" if WRITES else os.devnull, "w", opener=lambda name, flags: os.open(name, flags & ~os.O_TRUNC)))
+            loop(saving(), lambda step: (file.seek(0, os.SEEK_END), print(step, file=file), reach(step, file)))""")
         self.assert_right_or_named("8", numbers(12))
 
 
@@ -419,6 +473,15 @@ class AddedDisks(FilesTest):
     def test_a_sync_that_has_failed_fails_every_later_save_and_the_job(self) -> None:
         for error, expected in (0, (0, ["1", "2", "3", "4"])), (errno.EIO, (1, ["1"])), (errno.EROFS, (1, ["1"])):
             self.assertEqual(self.outcome(self.start(error, program=test_program("files_failed_sync"), ranks=1))[:2], expected)
+
+    def test_one_that_is_open_for_appending_is_named(self) -> None:
+        self.program("""
+            file = halyard.add_file(open("report" if WRITES else os.devnull, "a"))
+            loop(saving(), lambda step: (print(step, file=file), reach(step, file)))""")
+        words = "the file 'report' has the output of the repeated steps twice"
+        status, _, errors = self.outcome(self.job())
+        self.assertEqual((status, errors.count(words)), (0, 1), errors)
+        self.assert_in_doubt(self.job("8"), "at rank 0, " + words)
 
     def test_a_job_that_has_ended_has_synced_it(self) -> None:
         try:

@@ -68,6 +68,11 @@ archive::Label label_of(const OldSave& save, std::span<const OldSave> known) {
   if (save.parent)
     if (const archive::Point parent = point_of(save.lineage, *save.parent); parent.timeline != label.point.timeline)
       label.ancestry.push_back(parent);
+  // A job's own later save has always taken the place of those of its earlier incarnations.
+  for (Mark earlier = save.own; earlier.incarnation > 0 && label.ancestry.size() < archive::kMostTimelines;) {
+    --earlier.incarnation;
+    label.ancestry.push_back({point_of(save.lineage, earlier).timeline, save.own.count - 1});
+  }
   return label;
 }
 

@@ -23,6 +23,8 @@ namespace {
 
 using namespace archive;
 
+constexpr uint64_t kSequenceOfFirstSave = 1;
+
 // What the name of an old checkpoint says, and its files. The names are
 //   SEQUENCE-TOKEN-step-STEP                                     in format 1
 //   SEQUENCE-TOKEN-KIND-COMMAND-LINEAGE-RUN-PROGRESS-step-STEP   in format 2
@@ -32,6 +34,7 @@ struct Candidate {
       : files(std::move(its_files)),
         sequence(number_in(name, 0)),
         step(number_in(split(name, '-').back(), 0)),
+        command(number_in(name, 3, 16)),
         lineage(number_in(name, 4, 16)),
         run(number_in(name, 5, 16)),
         progress(number_in(name, 6)) {}
@@ -47,7 +50,7 @@ struct Candidate {
 
   std::vector<OldFile> files;
   uint64_t sequence, step;
-  uint64_t lineage, run, progress;  // 0 in format 1
+  uint64_t command, lineage, run, progress;  // 0 in format 1
 };
 
 // Those of the lineage that ran last, the furthest first.
@@ -62,12 +65,21 @@ std::vector<Candidate> candidates_among(const std::string& object, const std::ve
   if (lineages.size() > 1 && lineages.contains(0))
     fail(HALYARD_MISMATCH, "{} has files of both earlier formats; move away those of the run that you do not want",
          object);
-  if (lineages.size() > 1)
-    fmt::print(stderr, "halyard: warning: {} was begun afresh {} times; only the work that ran last is upgraded\n",
-               object, lineages.size());
 
   const Candidate& last = *std::ranges::max_element(
       candidates, {}, [](const Candidate& each) { return std::tuple(each.is_finished(), each.run, each.sequence); });
+  // The old version took a job's own command's, but an upgraded checkpoint names none, and any job takes it.
+  for (const Candidate& each : candidates)
+    if (each.is_finished() && each.lineage != last.lineage && each.command != last.command)
+      fail(HALYARD_MISMATCH,
+           "{0} has the work of different commands, such as step {1} in {2} and step {3} in {4}; move away the files "
+           "that "
+           "you do not want, whose names have '-{5:016x}-' or '-{6:016x}-' in them",
+           object, each.step, each.files.front().path.parent_path().c_str(), last.step,
+           last.files.front().path.parent_path().c_str(), each.command, last.command);
+  if (lineages.size() > 1)
+    fmt::print(stderr, "halyard: warning: {} was begun afresh {} times; only the work that ran last is upgraded\n",
+               object, lineages.size());
   if (last.has_gone_on_elsewhere())
     fail(HALYARD_NO_CHECKPOINT,
          "the checkpoints of {} end at step {}, where the ranks left these machines and went on elsewhere; give the "
@@ -76,6 +88,16 @@ std::vector<Candidate> candidates_among(const std::string& object, const std::ve
   std::erase_if(candidates, [lineage = last.lineage](const Candidate& each) { return each.lineage != lineage; });
   std::ranges::sort(candidates, std::greater(), &Candidate::position);
   return candidates;
+}
+
+// The member's folder lies beside the others', so no disk is missing, and it has never had a whole file.
+bool is_cut_first_save(const std::vector<Candidate>& candidates, int member) {
+  const Candidate& only = candidates.front();
+  const auto is_finished_by_it = [&](const OldFile& file) { return file.member == member && file.is_finished(); };
+  const OldFile& other = only.files.front();
+  return candidates.size() == 1 && only.sequence <= kSequenceOfFirstSave &&
+         std::ranges::none_of(only.files, is_finished_by_it) &&
+         exists(other.path.parent_path().parent_path() / fmt::format("{}.{}", other.object, member));
 }
 
 class ObjectUpgrade {
@@ -122,10 +144,16 @@ void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vec
         "{}: member {}'s file of step {} is missing or damaged; if the hosts had their own disks, give the directories "
         "of them all, or let the old version resume and save once",
         name_, member, id.step);
+    if (converted == 0 && is_cut_first_save(candidates, member)) {
+      fmt::print(stderr, "halyard: warning: {}: member {} never finished the first save, so this loop starts afresh\n",
+                 name_, member);
+      continue;
+    }
     if (converted == 0) throw Error(HALYARD_NO_CHECKPOINT, text);
     fmt::print(stderr, "halyard: warning: {}\n", text);
     // The job that goes back to the earlier step then says so too.
-    write_new_file(Folder::reach_own(member_folder(folder_, 0)), file_name(id, kMarkSuffix), {});
+    write_new_file(Folder::reach_own(member_folder(folder_, 0)), file_name(id, kMarkSuffix),
+                   {encode_mark(label_of_converted(id))});
   }
   const Folder folder = Folder::reach_own(folder_);
   for (const OldFile& file : files)

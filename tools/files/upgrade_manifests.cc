@@ -17,6 +17,8 @@ namespace {
 
 using namespace archive;
 
+constexpr std::string_view kSuccessorSuffix = ".successor";
+
 // The latest comes first.
 std::vector<OldManifest> old_manifests_in(const std::filesystem::path& object) {
   std::vector<OldManifest> found;
@@ -62,6 +64,44 @@ class OuterLoops {
   std::map<std::string, std::set<std::pair<std::string, std::string>>> loops_;  // names and descriptions, by place
 };
 
+// For a file system with no rename. The successor is whole before the old manifest goes, and is removed last.
+void install_successor(const std::filesystem::path& object, const Manifest& manifest) {
+  const auto write_anew = [](const Folder& folder, const std::string& name, ByteView bytes) {
+    remove_file(folder, name);
+    write_new_file(folder, name, {bytes});
+  };
+  const Folder folder = Folder::reach_own(object);
+  write_anew(Folder::reach_own(member_folder(object, 0)), file_name(manifest.id, kMarkSuffix),
+             encode_mark(manifest.label));
+  write_anew(folder, file_name(manifest.id, kManifestSuffix), manifest.encode());
+  remove_file(folder, file_name(manifest.id, kSuccessorSuffix));
+  folder.sync();
+}
+
+// Those that a killed upgrade has left. One that is torn still has its old manifest. Returns whether there were any.
+bool install_successors(const std::filesystem::path& object) {
+  const std::vector<CheckpointId> ids = ids_among(list_privately(object), kSuccessorSuffix);
+  if (ids.empty()) return false;
+  const ObjectUse use(object);
+  for (const CheckpointId& id : ids) {
+    const std::string name = file_name(id, kSuccessorSuffix);
+    if (const std::optional<Manifest> manifest = Manifest::decode(read_whole(open_if_there(object / name))))
+      install_successor(object, *manifest);
+    else
+      remove_file(Folder::reach_own(object), name);
+  }
+  return true;
+}
+
+void replace_manifest(const std::filesystem::path& object, const Manifest& manifest) try {
+  replace_file(member_folder(object, 0) / file_name(manifest.id, kMarkSuffix), encode_mark(manifest.label));
+  replace_file(object / file_name(manifest.id, kManifestSuffix), manifest.encode());
+} catch (const std::system_error& error) {
+  if (const int reason = error.code().value(); reason != ENOSYS && reason != ENOTSUP && reason != EPERM) throw;
+  write_new_file(Folder::reach_own(object), file_name(manifest.id, kSuccessorSuffix), {manifest.encode()});
+  install_successor(object, manifest);
+}
+
 // The latest goes first, while the one before can still show which way the steps count.
 void upgrade_manifests_of(const std::filesystem::path& object, const OuterLoops& loops) {
   const ObjectUse use(object);
@@ -72,8 +112,7 @@ void upgrade_manifests_of(const std::filesystem::path& object, const OuterLoops&
     manifest.label = manifest.owner.ranks.front() == kNoRank ? label_of_converted(manifest.id) : label_of(save, saves);
     if (!manifest.command.is_known()) manifest.outer = loops.around(object.stem());
     Folder::make_own(member_folder(object, 0));
-    replace_file(member_folder(object, 0) / file_name(manifest.id, kMarkSuffix), encode_mark(manifest.label));
-    replace_file(object / file_name(manifest.id, kManifestSuffix), manifest.encode());
+    replace_manifest(object, manifest);
     fmt::print("{}: upgraded step {}\n", object.stem().c_str(), manifest.id.step);
   }
 }
@@ -83,7 +122,9 @@ void upgrade_manifests_of(const std::filesystem::path& object, const OuterLoops&
 bool upgrade_manifests(const std::filesystem::path& directory) {
   std::set<std::filesystem::path> waiting;
   OuterLoops loops;
+  bool had_successors = false;
   for (const std::filesystem::path& object : object_folders_in(directory)) {
+    had_successors |= install_successors(object);
     for (const OldManifest& old : old_manifests_in(object)) {
       waiting.insert(object);
       if (!old.manifest.command.is_known()) loops.add(object.stem(), old.manifest.owner.description);
@@ -95,7 +136,7 @@ bool upgrade_manifests(const std::filesystem::path& directory) {
   // A job that is in one loop may come back to another's files, so none changes if any is in use.
   for (const std::filesystem::path& object : waiting) const ObjectUse unused(object);
   for (const std::filesystem::path& object : waiting) upgrade_manifests_of(object, loops);
-  return !waiting.empty();
+  return had_successors || !waiting.empty();
 }
 
 }  // namespace halyard::files

@@ -120,6 +120,8 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
     if (!host_.options.spare) latecomer_.emplace(host_);
     return;
   }
+  if (!host_.options.checkpoint_dir.empty() && !host_.settings.resume_steps.empty())
+    store_.note_asks(archive::asks_for(host_.settings.resume_steps, meeting.job, archive::date_of_choice()));
   const record::Tasks tasks{.count = host_.options.tasks, .ranks = host_.options.ranks_per_task};
   const record::HostRange range{host_.options.least_hosts, host_.options.most_hosts, host_.options.block_of(0).count};
   node_ = &nodes_.found(meeting.self, timing_,
@@ -186,7 +188,7 @@ Time Launcher::poll_node() {
 
 // A latecomer's disk says nothing against a survey that is running.
 void Launcher::settle_doubts(const Record& record) try {
-  ledger_->settle_doubts(record);
+  ledger_->settle_doubts(record, host_.options.spare || latecomer_);
 } catch (const Error& refusal) {
   if (latecomer_) throw;
   shutdown_.end_job({.kind = Cause::Kind::kAbort, .text = refusal.what()}, now());

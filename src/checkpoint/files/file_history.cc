@@ -379,6 +379,12 @@ bool FileHistory::was_emptied(const std::string& name) const {
          });
 }
 
+bool FileHistory::removes_anothers(const std::string& name, const FileEvent& event) const {
+  if (event.how != How::kRemoved || !event.found.exists() || !is_in_steps(event.tick)) return false;
+  const auto file = files_.find(name);
+  return file == files_.end() || (file->second.changed_tick == 0 && !file->second.writable);
+}
+
 bool FileHistory::is_left_out(const std::string& name) const {
   const auto file = files_.find(name);
   return file != files_.end() && file->second.note.has(WatchNote::kLeftOut);

@@ -64,6 +64,8 @@ class FileHistory {
   void for_each_story(FunctionRef<void(const std::string& name, Story story)> visit);
   std::optional<Stamp> first_stamp_of(const std::string& name) const;
   bool was_emptied(const std::string& name) const;  // in this life
+  // For an event that is yet to be given.
+  bool removes_anothers(const std::string& name, const FileEvent& event) const;
   bool is_left_out(const std::string& name) const;
   bool is_private(const std::string& name) const;
   // The closed files that steps have added to or changed in place since the last call, which a save is to sync.

@@ -83,6 +83,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kUnplaced:
       return "may have a heading twice, since its loop had no step left and wrote another heading than before; write "
              "that before the loop";
+    case kLineAgain:
+      return "has a line from before a save by hand again, since no call marks where that was; write a heading before "
+             "the loop, and save a step before its first line";
     case kLost:
       return "had bytes at the checkpoint that are no longer there, as may others; clear old output only at step 0";
     case kUnwatched:

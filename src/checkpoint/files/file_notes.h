@@ -71,6 +71,7 @@ enum class FileDoubt : uint32_t {
   kLost,
   kUnwatched,
   kBehindFilter,
+  kLineAgain,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);

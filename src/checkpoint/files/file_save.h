@@ -14,8 +14,10 @@ struct FileSave {
   size_t notes_bytes = 0;
   DeclaredSave declared;
   std::vector<SeenFile> others;
-  int error = 0;        // an errno
-  std::string warning;  // of what a restart would do
+  bool has_closed_any = false;        // of the declared files
+  bool has_removed_anothers = false;  // in a step; that may be one which another member has closed
+  int error = 0;                      // an errno
+  std::string warning;                // of what a restart would do
 
   // Fills in the digests. When it returns with no `error`, the files and their names survive a loss of power. It
   // throws only what `check` does.

@@ -24,7 +24,8 @@ bool has_number(std::string_view name, const std::string& number) {
 
 }  // namespace
 
-FileWatch::FileWatch(Doubts& doubts, IsDeclared is_declared) : doubts_(doubts), is_declared_(std::move(is_declared)) {}
+FileWatch::FileWatch(Doubts& doubts, IsDeclared is_declared, OnTouch on_touch)
+    : doubts_(doubts), is_declared_(std::move(is_declared)), on_touch_(std::move(on_touch)) {}
 
 // The launcher tells how long the job has run only in whole seconds.
 void FileWatch::begin_life(const Launch& launch) {
@@ -52,12 +53,14 @@ void FileWatch::on_event(FileEvent event, const std::string& path) {
   if (event.how == kStarting || event.how == kStarted) return on_start(event, path);
   const std::string name = name_of_resolved_file(path);
   if (event.how == kPrivateFolder) return void(private_folders_.insert(name));
+  if (event.how != kRead) on_touch_(name);
   struct stat facts {};
   facts.st_dev = event.device;
   facts.st_ino = event.found.inode;
   if (is_no_output(path) || (event.found.exists() && is_inherited(facts))) return;
   if (event.how == kUnwritten) return is_declared_(name) ? void() : doubts_.add(name, FileDoubt::kUnwritten);
   if (event.how == kMapped || (event.how != kRead && is_private(name))) event.flags |= FileEvent::kIsPrivate;
+  if (history_.removes_anothers(name, event) && !is_declared_(name)) has_removed_anothers_ = true;
   history_.on_event(name, event);
   if (event.how == kMapped && may_be_shared_memory(path)) return history_.leave_out(name);
   if (event.how == kMapped) mapped_.insert(path);

@@ -12,7 +12,9 @@ namespace halyard::checkpoint {
 class FileWatch {
  public:
   using IsDeclared = std::function<bool(const std::string& name)>;
-  FileWatch(Doubts& doubts, IsDeclared is_declared);
+  // It hears of each file or folder that may have been changed.
+  using OnTouch = std::function<void(const std::string& name)>;
+  FileWatch(Doubts& doubts, IsDeclared is_declared, OnTouch on_touch);
 
   // The process has joined its job, or has rejoined it.
   void begin_life(const Launch& launch);
@@ -29,6 +31,8 @@ class FileWatch {
   void look(std::span<const SeenFile> open);
   void end_loop(uint64_t loop);
 
+  // Whether a step has removed or renamed a file that this process had not written.
+  bool has_removed_anothers() const { return has_removed_anothers_; }
   bool has_gone_back() const { return history_.has_gone_back(); }
   // Collective over the whole job, unless `world` is null. It adds to the doubts.
   void judge(Group* world, bool is_over);
@@ -55,13 +59,14 @@ class FileWatch {
 
   Doubts& doubts_;
   const IsDeclared is_declared_;
+  const OnTouch on_touch_;
   RealFiles files_;
   FileHistory history_{files_, number_of_boot()};
   std::set<std::string> private_folders_, mapped_;
   std::map<pid_t, Start> starts_;
   std::set<std::string> unwatched_;  // programs, and kNameOfUnwatchedFiles
   std::set<std::string> warned_of_;
-  bool has_had_a_loop_ = false;
+  bool has_had_a_loop_ = false, has_removed_anothers_ = false;
 };
 
 }  // namespace halyard::checkpoint

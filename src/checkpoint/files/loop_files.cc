@@ -85,9 +85,12 @@ void LoopFiles::on_call(uint64_t step, bool is_step) {
   if (is_log_long()) files_.read_log();
 }
 
-void LoopFiles::begin_save() {
+void LoopFiles::begin_save(bool are_shared) {
   save_ = files_.begin_save(session_.agent(), session_.identity(), restored_ ? &*restored_ : nullptr,
-                            [&] { return declared_.begin_save(); });
+                            [&](ClosedFiles::Sight sight) {
+                              sight.is_partial |= are_shared;
+                              return declared_.begin_save(sight);
+                            });
   save_.notes.is_of_step_call = is_step_call_;
 }
 

@@ -20,17 +20,21 @@ class LoopFiles {
   // Once that has found none, unless the loop starts from its initial state.
   void restore(uint64_t step);
   void start();
+  bool were_shared() const { return declared_.are_shared(); }
   // The restore has been refused.
   void put_back() { declared_.put_back(); }
 
   void on_call(uint64_t step, bool is_step);
-  // Flushes. Of a save that comes before any call, the notes are as good as those that were restored.
-  void begin_save();
+  // Flushes. Of a save that comes before any call, the notes are as good as those that were restored. `are_shared` if
+  // some member removes files that it has not written.
+  void begin_save(bool are_shared = false);
   size_t notes_bytes() const { return save_.notes_bytes; }
   // For the save's thread.
   FileSave& save() { return save_; }
   // Collective.
   void finish(bool is_outermost);
+  // A member has failed, and the process may end at once.
+  void interrupt() { declared_.interrupt(); }
   void leave() { files_.leave_loop(session_.identity()); }
 
  private:

@@ -132,10 +132,12 @@ void OutputFiles::leave_loop(uint64_t loop) {
 
 void OutputFiles::begin_steps(uint64_t loop, const SavedHistory* saved, bool is_by_hand) {
   locked([&] {
-    if (saved)
+    if (saved) {
       watch_.skip(loop, *saved, is_by_hand, see_open_files());
-    else
+      for (const auto& [name, record] : declared_.closed().all()) watch_.leave_out(name);  // another rank may use it
+    } else {
       watch_.start_loop(loop, see_open_files());
+    }
     if (const auto own = loops_.find(loop); own != loops_.end()) own->second.began_at = file_time();
   });
 }
@@ -169,6 +171,8 @@ std::vector<SeenFile> OutputFiles::flush_undeclared(std::optional<int64_t> since
     else
       files.push_back(std::move(childs));
   }
+  for (const SeenFile& file : files)
+    if (file.note.appends && !file.is_only_synced) declared_.note_appending(file.name);
   std::erase_if(files, [&](const SeenFile& file) {
     return doubts_.is_ignored(file.name) || (file.name != kNameOfStandardOutput && declared_.covers(file.name));
   });
@@ -184,14 +188,19 @@ std::vector<SeenFile> OutputFiles::flush_undeclared(std::optional<int64_t> since
 
 // A save from before the point must leave the next restore the same to judge.
 FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, const SavedHistory* restored,
-                                 FunctionRef<DeclaredSave()> save_declared) {
+                                 FunctionRef<DeclaredSave(ClosedFiles::Sight)> save_declared) {
   FileSave save;
   locked([&] {
     save.others = flush_undeclared(loops_.contains(loop) ? loops_.at(loop).began_at : 0);
-    for (const SeenFile& file : save.others)
+    ClosedFiles::Sight sight{.is_partial = has_watch_been_blind()};
+    for (const SeenFile& file : save.others) {
       if (!file.is_only_synced) save.notes.files[file.name] = file.note;
+      if (declared_.knows(file.name)) sight.held.insert(file.name);
+    }
     save.notes.history = restored ? restored->encode() : watch_.save(loop, save.others).encode();
-    save.declared = save_declared();
+    save.declared = save_declared(std::move(sight));
+    save.has_closed_any = !declared_.closed().all().empty();
+    save.has_removed_anothers = watch_.has_removed_anothers();
     if (has_gone_on_) announce(&agent);
     save.notes.doubts = doubts_.all();
     save.warning = save.declared.warning.empty() ? watch_.next_warning(save.others) : save.declared.warning;

@@ -41,7 +41,7 @@ class OutputFiles {
   void read_log();
   // `restored` is null once the loop has come to the point of its save.
   FileSave begin_save(Agent& agent, uint64_t loop, const SavedHistory* restored,
-                      FunctionRef<DeclaredSave()> save_declared);
+                      FunctionRef<DeclaredSave(ClosedFiles::Sight)> save_declared);
   // Collective if the loop has all the ranks, and `world` is their group.
   void finish_loop(Agent& agent, Group* world);
   void leave_loop(uint64_t loop);
@@ -71,7 +71,8 @@ class OutputFiles {
   std::recursive_mutex mutex_;
   Doubts doubts_;
   DeclaredFiles declared_{mutex_, doubts_, [this](const std::string& name) { return watch_.was_emptied(name); }};
-  FileWatch watch_{doubts_, [this](const std::string& name) { return is_declared(name); }};
+  FileWatch watch_{doubts_, [this](const std::string& name) { return is_declared(name); },
+                   [this](const std::string& name) { declared_.note_touch(name); }};
   struct Loop {
     std::thread::id thread;
     int64_t began_at = 0;  // as file_time

@@ -2,6 +2,7 @@
 
 #include "base/digest.h"
 #include "base/error.h"
+#include "base/file_names.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -19,6 +20,11 @@ uint64_t Options::identity(uint64_t members) const {
 uint64_t Options::program_digest() const { return digest_of(program); }
 uint64_t Options::command_digest() const { return mix(command.program, command.arguments); }
 
+uint64_t Options::lasting_work(uint64_t disk) const {
+  if (!directory.empty()) return mix(identity(0), digest_of(name_of_file(directory)));
+  return disk == 0 ? 0 : mix(identity(0), disk, description.empty() ? command_digest() : 0);
+}
+
 uint64_t Options::digest() const {
   return mix(identity(0), directory.empty(), interval_steps, time_between_failures.value_or(0s).count(), redundancy,
              hosts_lost, start_again_if_lost, directory_interval_steps);
@@ -30,6 +36,7 @@ Place Identities::place_here(std::optional<uint64_t> task) const {
   for (const Body& body : bodies_) {
     if (body.thread != std::this_thread::get_id()) continue;
     const Options& outer = *body.options;
+    if (place.names == 0) place.outermost = outer.name;
     place.inputs = outer.inputs;
     place.outer_object = body.stored_object;
     place.outer_step = body.step->load();

@@ -42,6 +42,7 @@ struct Place {
   // An inner loop's files of format 3 do not say which descriptions were around it. Only a loop that has resumed from
   // that format itself shows that they were the present ones, as far in as its own.
   bool has_new_description = false;
+  std::string outermost{};  // that loop's name
 };
 
 // halyard_checkpoint_options, once they have been checked.
@@ -66,6 +67,9 @@ struct Options {
   uint64_t identity(uint64_t members) const;
   // Of all that the members must give alike. They may reach one directory by different paths.
   uint64_t digest() const;
+  // What a job that is to resume from its files has in common with this one, or 0 if it has none. `disk` is as in
+  // Launch.
+  uint64_t lasting_work(uint64_t disk) const;
   uint64_t program_digest() const;
   uint64_t command_digest() const;
 };

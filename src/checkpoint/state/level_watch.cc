@@ -24,7 +24,8 @@ void LevelWatch::on_restored(const ExchangeNotes& earlier, uint64_t step, uint64
   restored_step_ = step;
   doubted_turn_ = session_.agent().settings().trust_levels ? 0 : turn & ~kHasNoNote;
   if (std::exchange(turning_step_, std::nullopt)) is_each_call_a_step_ = false;
-  const bool has_no_note = is_of_earlier_job || (turn & kHasNoNote) != 0;
+  const bool is_on_new_host = earlier[0].arrays == ExchangeNote().arrays && earlier[1].arrays == ExchangeNote().arrays;
+  const bool has_no_note = is_of_earlier_job || is_on_new_host || (turn & kHasNoNote) != 0;
   refused_turn_ = has_no_note ? doubted_turn_ : 0;
 }
 

@@ -1,7 +1,10 @@
 #include "checkpoint/storage/choices.h"
 
+#include <algorithm>
+
 #include "archive/names.h"
 #include "base/error.h"
+#include "checkpoint/session/store_call.h"
 
 namespace halyard::checkpoint {
 
@@ -35,6 +38,44 @@ void Choices::match_listed_name(WishVote& vote, uint64_t stored_object, const Se
     vote.named_step = step;
     vote.is_unnamed = false;
   }
+}
+
+bool Choices::knows_of_asks(const Session& session) {
+  const std::lock_guard lock(mutex_);
+  for (uint64_t index = 0; session.launch().disk != 0 && !has_asked_store_; ++index) {
+    const StoreAnswer answer = StoreCall(session, {.kind = StoreRequest::Kind::kAskAt, .count = index}).await();
+    if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());
+    if (index < answer.count) asks_.push_back(answer.ask);
+    has_asked_store_ = index + 1 >= answer.count;
+  }
+  return !asks_.empty() || !session.agent().settings().resume_steps.empty();
+}
+
+archive::Ask Choices::agree_on_ask(Agreement& agreement, const Session& session, const Options& options) {
+  const std::string listed =
+      archive::name_on_local_disks(session.agent().settings().task.value_or(0), session.stored().object);
+  std::unique_lock lock(mutex_);
+  archive::Ask ask = latest_ask(asks_, archive::name_in_asks(options.full_name()), archive::name_in_asks(listed));
+  lock.unlock();
+  uint64_t date = ask.date;
+  agreement.maximum(date);
+  if (ask.date != date) ask = {};
+  agreement.maximum(ask);
+  return ask;
+}
+
+archive::Asks Choices::own_asks(const Session& session) {
+  const std::lock_guard lock(mutex_);
+  const JobId job = session.launch().job;
+  const auto noted = std::ranges::find(asks_, job, &archive::Ask::job);
+  return archive::asks_for(session.agent().settings().resume_steps, job,
+                           noted != asks_.end() ? noted->date : archive::date_of_choice());
+}
+
+void Choices::learn(const archive::Asks& asks) {
+  const std::lock_guard lock(mutex_);
+  for (const archive::Ask& each : asks)
+    if (std::ranges::count(asks_, each) == 0) asks_.push_back(each);
 }
 
 uint64_t Choices::latest() const {

@@ -7,9 +7,11 @@
 
 #include <mutex>
 
+#include "archive/asks.h"
 #include "archive/rule.h"
 #include "base/ids.h"
 #include "base/settings.h"
+#include "checkpoint/session/agreement.h"
 #include "checkpoint/session/identity.h"
 
 namespace halyard::checkpoint {
@@ -23,6 +25,8 @@ struct WishVote {
   uint64_t has_bare_step = 0, bare_step = 0, follows_an_object = 0;
   uint64_t least_choice = 0;
   uint64_t is_unnamed = 0;  // the setting names other objects, and has met none of them yet
+  uint64_t may_be_asked = 0;
+  archive::Ask ask{};  // the latest for this object; it is filled in after the vote
 };
 
 // Of one process, in one incarnation.
@@ -32,6 +36,13 @@ class Choices {
   WishVote wish_for(const Options& options, const Settings& settings);
   // After the vote. On a local disk, `halyard checkpoint list` knows an object only by the digest of its identity.
   void match_listed_name(WishVote& vote, uint64_t stored_object, const Settings& settings);
+  // Whether this process has a part in any, which may be for the object. It asks the host's store, once.
+  bool knows_of_asks(const Session& session);
+  // Collective.
+  archive::Ask agree_on_ask(Agreement& agreement, const Session& session, const Options& options);
+  // Those of this job, for a directory that is yet to hear of them.
+  archive::Asks own_asks(const Session& session);
+  void learn(const archive::Asks& asks);
   void note(uint64_t choice);
   uint64_t latest() const;
 
@@ -39,6 +50,8 @@ class Choices {
   mutable std::mutex mutex_;
   bool has_met_object_ = false;
   uint64_t latest_ = 0;
+  archive::Asks asks_;  // from the host's disk, and from the directories of earlier objects
+  bool has_asked_store_ = false;
 };
 
 }  // namespace halyard::checkpoint

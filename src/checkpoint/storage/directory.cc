@@ -65,6 +65,7 @@ archive::SharedDirectory::Options options_for_files(const Session& session, cons
           .is_same_work = session.stored().is_same_work,
           .outer = session.stored().outer,
           .is_in_described_loop = options.place.descriptions != 0,
+          .has_name_of_outer = options.place.outermost == options.name,
           .launch = session.launch().page ? session.launch().page->launch.load() : 0};
 }
 

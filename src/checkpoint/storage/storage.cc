@@ -57,9 +57,34 @@ std::optional<Error> shared_error_of(FunctionRef<void()> work) {
 
 }  // namespace
 
-void Storage::set_wish(const WishVote& vote) {
+void Storage::set_wish(const WishVote& vote, archive::Asks own_asks) {
   wish_ = vote.wish(session_.launch().job);
   is_unnamed_ = vote.is_unnamed != 0;
+  own_asks_ = std::move(own_asks);
+  follow_ask(vote.ask);
+}
+
+void Storage::follow_ask(const archive::Ask& ask) {
+  ask_ = std::max(ask_, ask);
+  const bool is_open = !wish_.has_step && !ask_.is_withdrawn;
+  wish_.asked_at = is_open ? ask_.date : 0;
+  wish_.asked_step = is_open ? ask_.step : 0;
+}
+
+void Storage::withdraw_ask() {
+  if (!wish_.has_step || (has_accepted_ && !has_unrecorded_choice_)) return;
+  const std::string listed =
+      archive::name_on_local_disks(session_.agent().settings().task.value_or(0), session_.stored().object);
+  archive::Ask ask = latest_ask(own_asks_, archive::name_in_asks(options_.full_name()), archive::name_in_asks(listed));
+  if (ask.date == 0) return;
+  ask.date = std::max(archive::date_of_choice(), ask_.date + 1);
+  ask.is_withdrawn = true;
+  notify({.kind = StoreRequest::Kind::kAskAt, .ask = ask});
+  if (options_.directory.empty() || session_.group().members().self() != 0) return;
+  const auto note = [ask, directory = options_.directory](Files&, auto&) {
+    archive::if_possible([&] { archive::note_asks(directory, {&ask, 1}); });
+  };
+  error_of([&] { directory_.run(note); });
 }
 
 Storage::Loaded Storage::load(ConcernsOf concerns_of) {
@@ -114,13 +139,15 @@ void Storage::find(Loaded& loaded, ConcernsOf concerns_of) {
   const auto read = [&](const archive::Rival& rival) { return read_directory(loaded, rival); };
   const archive::SharedDirectory* files = directory_.files();
   if (files) wish_.least_choice = std::max(wish_.least_choice, least_choice_after(files->history().noted_choice()));
+  if (files) follow_ask(latest_ask(files->asks(), archive::name_in_asks(options_.full_name())));
   const archive::Quest quest{wish_,
                              options_.full_name(),
                              options_.directory,
                              options_.place.names != 0,
                              fresh_id_,
                              clock_,
-                             options_.directory_interval_steps};
+                             options_.directory_interval_steps,
+                             ask_.job == wish_.job ? ask_.date : 0};
   if (const auto found =
           archive::resume(quest, {offer_of(loaded), files ? &files->history() : nullptr, await_hosts, read}))
     go_on_from(*found, loaded);
@@ -190,6 +217,7 @@ void Storage::go_on_from(const archive::Resumption& resumption, Loaded& loaded) 
   loaded.continues_store = resumption.continues_offer;
   if (resumption.loss) loaded = {.origin = HALYARD_ORIGIN_LOST, .loss = *resumption.loss};
   loaded.records_choice = resumption.is_chosen_step && (resumption.is_unwritten || loaded.is_unwritten);
+  has_unrecorded_choice_ = loaded.records_choice && label->job != wish_.job;
   loaded.is_unwritten = resumption.is_unwritten || (options_.directory.empty() && loaded.is_unwritten);
   loaded.is_unwritten = loaded.records_choice || (loaded.is_unwritten && label && !is_initial_state(loaded));
   keep_if_skipped(loaded);
@@ -248,6 +276,7 @@ void Storage::open_directory(bool was_used, bool has_state) {
   if (directory_.files() || options_.directory.empty()) return;
   archive::SharedDirectory::Options options = options_for_files(session_, options_, layout_, was_used);
   options.has_own_state = has_state;
+  options.asks = own_asks_;
   const bool leaves_claim = leaves_claim_with_launcher();
   if (leaves_claim && was_used && options.member == 0)
     options.last_mount = notify({.kind = StoreRequest::Kind::kLastMount}).count;
@@ -454,7 +483,8 @@ StoreAnswer Storage::deliver(const archive::Label& label, Occasion occasion, Sav
   const archive::SharedDirectory* directory = directory_.files();
   saved.in_store = session_.launch().has_store() && !store_has_closed_;
   const uint64_t interval = saved.in_store && directory ? options_.directory_interval_steps : 0;
-  const bool is_directory_first = interval != 0 && !directory->history().nearest_ancestor_of(label);
+  const bool is_directory_first = (saved.in_store && directory && has_unrecorded_choice_) ||
+                                  (interval != 0 && !directory->history().nearest_ancestor_of(label));
   saved.has_skipped_directory =
       interval != 0 && occasion == Occasion::kPeriodic && !directory->history().is_due(label, interval);
   const StoreRequest request{.kind = StoreRequest::Kind::kSave,
@@ -474,8 +504,14 @@ StoreAnswer Storage::deliver(const archive::Label& label, Occasion occasion, Sav
   if (saved.error) session_.check();
   saved.in_directory = writes && !saved.error;
   if (saved.in_directory) skipped_.reset();
-  if (is_directory_first) call.emplace(session_, request, &snapshot.file());
-  return call ? call->await() : StoreAnswer{.on_disk = saved.in_directory};
+  if (has_unrecorded_choice_ && saved.error) saved.in_store = false;
+  if (is_directory_first && saved.in_store) call.emplace(session_, request, &snapshot.file());
+  const StoreAnswer answer = call ? call->await() : StoreAnswer{.on_disk = saved.in_directory};
+  // A choice is recorded in every place, or in none.
+  has_unrecorded_choice_ &= saved.error || answer.status != HALYARD_OK || (has_disk_ && answer.on_disk == 0);
+  if (has_unrecorded_choice_ && saved.in_directory)
+    shared_error_of([&] { use_directory([label](Files& files, auto&) { files->withdraw_choice(label); }); });
+  return answer;
 }
 
 Storage::Saved Storage::save(uint64_t step, uint64_t distance, Occasion occasion) {

@@ -86,7 +86,10 @@ class Storage {
   void prepare_spare();
 
   // Before the first `load`, alike at every member.
-  void set_wish(const WishVote& vote);
+  void set_wish(const WishVote& vote, archive::Asks own_asks);
+  archive::Asks asks_in_directory() const { return directory_.files() ? directory_.files()->asks() : archive::Asks(); }
+  // The job has been refused, so what it has asked of this object is not left for the next one.
+  void withdraw_ask();
   // Finds the checkpoint that the rule prefers, which is the same at every member, and begins a timeline after it.
   // `concerns_of` gives this member's, of a part from its store.
   using ConcernsOf = FunctionRef<Concerns(const Loaded&)>;
@@ -144,6 +147,7 @@ class Storage {
   };
 
   std::optional<Error> write_to_directory(const WholePart& part);
+  void follow_ask(const archive::Ask& ask);
   void keep_if_skipped(Loaded& loaded);
   void find(Loaded& loaded, ConcernsOf concerns_of);
   void warn_of_other_names();
@@ -178,6 +182,9 @@ class Storage {
   bool has_accepted_ = false;
   std::optional<WholePart> skipped_;
   archive::Wish wish_;
+  archive::Ask ask_;  // the latest for this object
+  archive::Asks own_asks_;
+  bool has_unrecorded_choice_ = false;
   bool is_unnamed_ = false;  // as in WishVote
   SavePace earlier_pace_;
   ExchangeNotes earlier_exchanges_{};

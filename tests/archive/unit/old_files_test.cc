@@ -12,6 +12,7 @@ TEST(OldFiles, AnInnerLoopDoesNotStartAfreshBesideItsFilesOfFormat1) {
   EXPECT_THROW(refuse_old_files(old / "format-1/plain", "group-0.step-3", 0), Error);
   EXPECT_NO_THROW(refuse_old_files(old / "format-1/plain", "other.step-3", 0));
   EXPECT_NO_THROW(refuse_old_files(old / "format-2/plain", "group-0.step-3", 0));  // those are the outer loop's
+  EXPECT_THROW(refuse_old_files(old / "format-2/plain", "group-0.step-3", 0, false), Error);
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ TaskLedger::TaskLedger(const Host& host, const std::vector<std::string>& command
   survey.has_no_input = survey.inputs.empty() && !host.settings.inputs.empty();
   survey.redone = redone_;
   ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
-  refuse_step_of_done_task();
+  if (host.options.hosts == 1 && !host.options.spare) refuse_step_of_done_task();
 }
 
 // No rank would meet the option, so the job would end with 0, and the result that the user has rejected would stand.
@@ -102,10 +102,11 @@ std::optional<record::LedgerReport> TaskLedger::ledger_report() const {
                               noted.by_date.empty() ? 0 : noted.by_date.rbegin()->first, ledger_->error()};
 }
 
-void TaskLedger::settle_doubts(const Record& record) {
-  if (!ledger_ || !ledger_->has_doubts() || !record.catalog.surveyed) return;
-  ledger_->settle(record.catalog.same_work);
-  refuse_step_of_done_task();
+// A host that joins a running job may have noted a task that this very job has done.
+void TaskLedger::settle_doubts(const Record& record, bool is_newcomer) {
+  const bool settles = ledger_ && ledger_->has_doubts() && record.catalog.surveyed;
+  if (settles) ledger_->settle(record.catalog.same_work);
+  if (ledger_ && !is_newcomer && (settles || followed_ == 0)) refuse_step_of_done_task();
 }
 
 void TaskLedger::follow(const Record& record) {

@@ -30,7 +30,7 @@ class TaskLedger {
   bool doubts_ledger() const { return ledger_ && ledger_->has_doubts(); }
   std::optional<record::LedgerReport> ledger_report() const;
   // Throws once it is known that this host's disk is another command's.
-  void settle_doubts(const Record& record);
+  void settle_doubts(const Record& record, bool is_newcomer);
   bool is_writing() const {
     return ledger_ && (ledger_->is_writing() || !unannounced_.empty() || told_store_ != followed_);
   }

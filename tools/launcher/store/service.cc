@@ -13,6 +13,7 @@
 #include "base/threads.h"
 #include "bootstrap/control.h"
 #include "launcher/core/descriptors.h"
+#include "launcher/store/ask_notes.h"
 #include "launcher/store/calls.h"
 #include "launcher/store/directory.h"
 #include "launcher/store/finish_notes.h"
@@ -50,8 +51,8 @@ struct SlowArrival {
 struct DamagedLink {
   Token peer;
 };
-using StoreInput =
-    std::variant<std::shared_ptr<const record::Record>, Request, CallerIsBack, PeerMessage, SlowArrival, DamagedLink>;
+using StoreInput = std::variant<std::shared_ptr<const record::Record>, Request, CallerIsBack, PeerMessage, SlowArrival,
+                                DamagedLink, archive::Asks>;
 
 // What the loop and the store's thread hand each other.
 struct Mailboxes {
@@ -78,6 +79,7 @@ class StoreThread {
                memory_, directory_.get()),
         clock_(now(), options.timing.startup_timeout / kStepsInTimeout),
         same_work_(options.directory),
+        asks_(options.directory),
         disk_(options.directory) {}
 
   Mailboxes& mail() { return mail_; }
@@ -132,7 +134,10 @@ class StoreThread {
 
   void take(const SlowArrival& news) { store_.note_slow_arrival(news.from, turn_began_); }
   void take(const DamagedLink& news) { store_.note_damage(news.peer, turn_began_); }
+  void take(const archive::Asks& asks) { asks_.add(asks); }
   void take(Request& request) {
+    if (request.asked.kind == StoreRequest::Kind::kAskAt)
+      return answers_.push_back({.id = request.id, .answer = asks_.serve(request.asked)});
     if (request.asked.kind != StoreRequest::Kind::kIsFinished) return store_.serve(std::move(request), turn_began_);
     answers_.push_back({.id = request.id, .answer = look_for_finish_mark(disk_, request.asked)});
   }
@@ -178,6 +183,7 @@ class StoreThread {
   Saturation saturation_;
   bool may_be_relieved_ = false;
   SameWorkNotes same_work_;
+  AskNotes asks_;
   const std::filesystem::path disk_;
   Time turn_began_{};
   std::deque<StoreInput> inputs_;
@@ -396,6 +402,7 @@ std::string_view Service::obstacle_to(record::WorldId world, Incarnation incarna
 }
 
 record::StoreReport Service::report() { return worker_->report(); }
+void Service::note_asks(archive::Asks asks) { worker_->post(std::move(asks)); }
 void Service::drop_claims() { worker_->drop_claims(); }
 void Service::mark_finished() { worker_->mark_finished(); }
 bool Service::is_writing() const { return worker_->is_writing(); }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include "archive/asks.h"
 
 #include "base/handles.h"
 #include "launcher/core/loop.h"
@@ -41,6 +42,9 @@ class Service {
   // Takes the socket that came with a rank's Report::kStoreRequest. `incarnation` is World::incarnation.
   // Objects that differ in `series` have nothing to do with each other.
   void serve(Fd socket, record::WorldId world, Incarnation incarnation, Rank rank, uint64_t series = 0);
+
+  // For a host that founds the job, before any rank starts.
+  void note_asks(archive::Asks asks);
 
   // For HostReport::store.
   record::StoreReport report();

@@ -304,6 +304,7 @@ Answer Store::answer_with_nothing(const Request& request) {
   if (const record::Forgotten* last = stored.find_forgotten(request.asked.object))
     return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
   if (std::optional<Answer> refused = refuse_or_warn_of_unclaimed(request)) return std::move(*refused);
+  warn_of_other_build(context_, request.world, request.incarnation, request.asked);
   if (was_lost_while_waiting(*context_.record, request.world, request.asked))
     return report_loss(request, {},
                        fmt::format("task {} had saved, but the machines that held its files are no longer in this job; "

@@ -1,5 +1,7 @@
 #include "launcher/store/unclaimed.h"
 
+#include <fmt/format.h>
+
 namespace halyard::launcher::store {
 
 void AskedObjects::note(record::WorldId world, Incarnation incarnation, record::ObjectId object) {
@@ -27,6 +29,20 @@ const Checkpoint* AskedObjects::passed_by(const Context& context, record::WorldI
       last = &saved, of_last = known->second;
   }
   return of_last.latest < incarnation ? last : nullptr;
+}
+
+void warn_of_other_build(Context& context, record::WorldId world, Incarnation incarnation, const StoreRequest& asked) {
+  if (asked.member != 0 || incarnation == 0) return;
+  for (const auto& [id, stored] : context.catalog().of(world).objects) {
+    if (stored.state != record::StoredObject::State::kLive || !stored.saved) continue;
+    const Checkpoint& saved = stored.saved->checkpoint;
+    if (saved.name == asked.name && saved.command.arguments == asked.command.arguments &&
+        saved.command.program != asked.command.program)
+      context.warn(
+          fmt::format("a checkpoint object starts afresh, though step {} of that name was saved by '{}'; if that is "
+                      "this program, give it the same name on every host",
+                      saved.step, saved.command.text));
+  }
 }
 
 }  // namespace halyard::launcher::store

@@ -2,6 +2,7 @@
 // in it. A program makes its objects in turn, so whatever it makes before it comes to a saved one, it has made before.
 #pragma once
 
+#include "bootstrap/store_protocol.h"
 #include "launcher/store/context.h"
 
 namespace halyard::launcher::store {
@@ -28,5 +29,9 @@ class AskedObjects {
 
   std::map<record::WorldId, std::map<record::ObjectId, Asked>> worlds_;
 };
+
+// For an object that has nothing. All the members of its group may have moved to hosts with another name for the
+// program.
+void warn_of_other_build(Context& context, record::WorldId world, Incarnation incarnation, const StoreRequest& asked);
 
 }  // namespace halyard::launcher::store

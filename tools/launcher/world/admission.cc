@@ -2,6 +2,7 @@
 
 #include "base/command.h"
 #include "base/digest.h"
+#include "base/file_names.h"
 #include "bootstrap/bootstrap.h"
 #include "detector/launcher_notices.h"
 #include "launcher/core/wording.h"
@@ -178,17 +179,19 @@ void Admission::welcome(Welcome::Kind kind) {
   Fd table;
   if (kind != Welcome::Kind::kAdmission) make_table(), table = sealed_table(table_);
   const uint64_t folder = CommandIdentity::of("", {}).folder;
+  const std::string disk = host_.options.checkpoint_dir.empty() ? "" : name_of_file(host_.options.checkpoint_dir);
   Welcome welcome{.job = job(),
                   .lasting_job = start_.lasting_job,
                   .folder = folder,
                   .folder_around_disk = host_.has_disk_in_folder ? folder : 0,
+                  .disk = disk.empty() ? 0 : digest(std::as_bytes(std::span(disk))),
+                  .time_run = static_cast<uint64_t>((now() - began_).count()),
                   .host = number_,
                   .launcher_id = launcher_id_of(host_.token),
                   .restarts = start_.can_restart,
                   .incarnation = start_.world.shown,
                   .failures = start_.world.failures,
                   .restarts_in_a_row = start_.world.restarts_in_a_row,
-                  .seconds_run = seconds_run_,
                   .hosts = static_cast<uint32_t>(start_.world.hosts().size()),
                   .spans_a_cut = start_.spans_a_cut,
                   .kind = kind};

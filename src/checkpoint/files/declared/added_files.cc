@@ -72,6 +72,10 @@ int AddedFiles::remove(const std::string& name) {
   return error;
 }
 
+void AddedFiles::note_appending(const std::string& name) {
+  if (const auto found = files_.find(name); found != files_.end()) found->second.appends = true;
+}
+
 int AddedFiles::sync_all() {
   int error = 0;
   for (auto& [name, file] : files_) {
@@ -110,6 +114,8 @@ void AddedFiles::judge(const std::string& name, const DeclaredNote& note) {
     doubts_.add(name, FileDoubt::kElsewhere);
   else if (note.is_changed != 0 && note.bytes.length > 0 && was_emptied_(name))
     doubts_.add(name, FileDoubt::kFilledAnew);
+  else if (note.evidence == DeclaredNote::Evidence::kAppends && FileFacts::of(name).length > note.bytes.length)
+    doubts_.add(name, FileDoubt::kAppended);
 }
 
 void AddedFiles::compare(const NotesByName& notes) const {
@@ -151,12 +157,14 @@ void AddedFiles::save(uint64_t loop, DeclaredSave& save) {
     const FileFacts facts = follow(name, file);
     if (!facts.exists()) continue;
     const bool is_changed = first != at_first_call_.end() && !facts.is_as(first->second[name]);
-    save.notes.files[name] = {.state = DeclaredNote::State::kAdded,
-                              .is_changed = is_changed,
-                              .bytes = {facts.length},
-                              .machine = file.machine,
-                              .inode = facts.inode,
-                              .written_at = facts.written_at};
+    save.notes.files[name] = {
+        .state = DeclaredNote::State::kAdded,
+        .evidence = file.appends ? DeclaredNote::Evidence::kAppends : DeclaredNote::Evidence::kSeen,
+        .is_changed = is_changed,
+        .bytes = {facts.length},
+        .machine = file.machine,
+        .inode = facts.inode,
+        .written_at = facts.written_at};
     save.others.push_back(file.synced);
   }
 }

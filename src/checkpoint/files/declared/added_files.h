@@ -25,6 +25,8 @@ class AddedFiles {
   // These three return 0 or an errno. The first two sync.
   int remove(const std::string& name);
   int sync_all();
+  // A save has found it open for appending.
+  void note_appending(const std::string& name);
   int flush_all();
 
   // It changes nothing, and throws HALYARD_MISMATCH.
@@ -39,6 +41,7 @@ class AddedFiles {
  private:
   struct File {
     std::function<int()> flush;
+    bool appends = false;
     bool is_regular = false;
     std::shared_ptr<SyncedFile> synced{};  // once it exists
     uint64_t machine = 0;

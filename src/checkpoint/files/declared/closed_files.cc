@@ -34,6 +34,13 @@ void ClosedFiles::erase(const std::string& name) {
   unlisted_.erase(name);
 }
 
+void ClosedFiles::note_touch(const std::string& name) {
+  if (records_.contains(name)) touched_.insert(name);
+  const std::string folder = name + '/';
+  for (auto each = records_.lower_bound(folder); each != records_.end() && each->first.starts_with(folder); ++each)
+    touched_.insert(each->first);
+}
+
 bool ClosedFiles::is_restored(const std::string& name) const {
   const Record* const record = find(name);
   return record && record->origin == Record::Origin::kRestored;
@@ -50,27 +57,54 @@ bool ClosedFiles::is_untouched(const std::string& name, const Record& record, co
          (!record.is_dated_too_coarsely || Versions().in(name, note.bytes, kUninterrupted));
 }
 
-void ClosedFiles::look_for(const std::string& name, Record& record, uint64_t number) {
-  using enum DeclaredNote::State;
-  DeclaredNote& note = record.note;
-  if (note.state == kGone && FileFacts::of(name).exists()) {  // it has a successor
-    note.state = kReplaced;
-    unlisted_.insert(name);
-  }
-  if (note.state != kClosed) return;
+void ClosedFiles::look_for(const std::string& name, Record& record, const Saving& saving) {
+  const DeclaredNote& note = record.note;
   FileFacts facts = FileFacts::of(name);
-  if (facts.inode != note.inode) {
+  if (note.has_digest() && facts.inode != note.inode) {
     SideFiles(name).take_name_again(note.inode);
     facts = FileFacts::of(name);
   }
-  if (is_untouched(name, record, facts)) {
+  if (note.state == DeclaredNote::State::kGone && !facts.exists()) return;
+  if (saving.sight.held.contains(name) || !is_untouched(name, record, facts))
+    note_anew(name, record, facts, saving);
+  else
     record.is_dated_too_coarsely = false;
-    if (!std::exchange(record.is_kept, true)) SideFiles(name).link(note.inode);
-    return;
-  }
-  note.state = facts.exists() ? kReplaced : kGone;
+  if (note.has_digest() && !record.keeper) keep(name, record);
+}
+
+void ClosedFiles::note_anew(const std::string& name, Record& record, const FileFacts& facts, const Saving& saving) {
+  using enum DeclaredNote::State;
+  DeclaredNote& note = record.note;
+  Fd file = S_ISREG(facts.mode) && !saving.sight.held.contains(name) ? open_to_read(name) : Fd();
+  const Prefix start = file ? read_prefix(file, {}, note.bytes.length, kUninterrupted).value_or(Prefix()) : Prefix();
+  const std::optional<Prefix> bytes = file ? read_prefix(file, start, facts.length, kUninterrupted) : std::nullopt;
+  if (record.keeper && !record.keeper->empty()) former_.push_back({*record.keeper, record.noted_at, saving.number});
+  record.keeper.reset();
+  record.noted_at = saving.number;
   unlisted_.insert(name);
-  links_.push_back({name, note.inode, record.noted_at, number});
+  saving.save.folders.insert(folder_of_name(name));
+  note.state = bytes ? kClosed : facts.exists() ? kReopened : kGone;
+  if (!bytes) return;
+  if (facts.inode == note.inode && start != note.bytes) note.is_changed = true;
+  note.bytes = *bytes;
+  note.inode = facts.inode;
+  note.written_at = facts.written_at;
+  record.is_dated_too_coarsely = is_freshly_written(facts.written_at);
+  sync_data(file);
+}
+
+// A second name takes no room, but does not keep bytes that are overwritten.
+void ClosedFiles::keep(const std::string& name, Record& record) {
+  const SideFiles sides(name);
+  const DeclaredNote& note = record.note;
+  const bool needs_copy = note.is_changed != 0 && note.bytes.length <= kLongestCopyOfAClosedFile;
+  if (const Fd file = needs_copy ? open_to_read(name) : Fd()) {
+    record.keeper = sides.copy_aside(file, kUninterrupted);
+  } else {
+    record.keeper = sides.link(note.inode);
+    std::erase_if(former_, [&](const FormerVersion& each) { return each.keeper == record.keeper; });
+  }
+  sides.mark_as_wanted();
 }
 
 void ClosedFiles::start_list_anew() {
@@ -99,21 +133,23 @@ void ClosedFiles::list_unlisted() try {
   throw;
 }
 
-void ClosedFiles::save(DeclaredSave& save, uint64_t number, FunctionRef<bool(uint64_t, uint64_t)> may_go_back_to) {
+// Nobody tells of what another process does to the listed ones, so they are all looked at now and then.
+void ClosedFiles::save(const Saving& saving) {
+  DeclaredSave& save = saving.save;
   if (list_ && FileFacts::of(list_->file()).links == 0) start_list_anew();  // its folder has been cleared
   const auto listed = static_cast<int64_t>(records_.size() - unlisted_.size());
-  if (now() - looked_at_ >= listed * kTimeToLookForAListedFile) {
-    for (auto& [name, record] : records_) look_for(name, record, number);
+  if (saving.sight.is_partial || now() - looked_at_ >= listed * kTimeToLookForAListedFile) {
+    for (auto& [name, record] : records_) look_for(name, record, saving);
     looked_at_ = now();
   } else {
-    for (const std::string& name : unlisted_) look_for(name, records_.at(name), number);
-    save.notes.evidence_of_listed = DeclaredNote::Evidence::kNotLookedFor;
+    touched_.insert(unlisted_.begin(), unlisted_.end());
+    for (const std::string& name : touched_)
+      if (const auto found = records_.find(name); found != records_.end()) look_for(name, found->second, saving);
   }
-  for (const LinkOfGoneFile& link : links_)
-    if (link.gone_at == number) save.folders.insert(folder_of_name(link.name));
-  std::erase_if(links_, [&](const LinkOfGoneFile& link) {
-    if (may_go_back_to(link.noted_at, link.gone_at)) return false;
-    SideFiles(link.name).unlink(link.inode);
+  touched_ = saving.sight.held;  // which may be written with no further event
+  std::erase_if(former_, [&](const FormerVersion& version) {
+    if (saving.may_go_back_to(version.noted_at, version.gone_at)) return false;
+    remove_side_file(version.keeper);
     return true;
   });
 
@@ -137,7 +173,6 @@ std::optional<std::string> ClosedFiles::read_lists(DeclaredNotes& notes) {
     for (ByteView rest = bytes; !rest.empty(); rest = after_declared_notes(rest))
       for (auto& [file_name, note] : DeclaredNotes::decode(rest).files) {
         note.owner = notes.owner_of_listed;
-        note.evidence = notes.evidence_of_listed;
         listed[file_name] = note;
       }
   }
@@ -162,21 +197,16 @@ bool ClosedFiles::take_back(const std::string& name, const DeclaredNote& note, V
   if (note.state != DeclaredNote::State::kClosed) {
     // The restart has made it again, but not the step that has removed or changed it.
     const bool is_made_again = known && is_untouched(name, *known, facts);
-    const bool was_looked_for = note.evidence != DeclaredNote::Evidence::kNotLookedFor;
-    if (is_made_again && (note.state == DeclaredNote::State::kReplaced || (!was_looked_for && !known->older.empty()))) {
+    if (is_made_again && note.state == DeclaredNote::State::kReopened) {
       SideFiles(name).give_name_back(facts.inode, known->older);
       erase(name);
       return false;
     }
     if (is_made_again) SideFiles(name).retire(facts.inode);
     put(name, std::move(record));
-    return true;
+    return note.state == DeclaredNote::State::kGone;
   }
-  const bool is_whole = is_in_place(name, note, facts);
-  // A saved step may have changed or removed it. If it is missing, a repeated one may also need it.
-  const bool is_guess = !is_whole && !known && note.evidence == DeclaredNote::Evidence::kNotLookedFor;
-  if (is_guess && facts.exists()) return false;
-  if (!is_whole) {
+  if (!is_in_place(name, note, facts)) {
     const SideFiles sides(name);
     std::optional<Version> version = versions.find(sides, note.bytes, facts, progress);
     if (!version) version = versions.in(name, note.bytes, progress);
@@ -187,12 +217,12 @@ bool ClosedFiles::take_back(const std::string& name, const DeclaredNote& note, V
   record.note.inode = facts.inode;
   record.note.written_at = facts.written_at;
   put(name, std::move(record));
-  return !is_guess;
+  return true;
 }
 
 void ClosedFiles::take_back_early(const std::string& name, DeclaredNote& note, Versions& versions, Progress progress) {
   const bool is_known = records_.contains(name);
-  if (!is_known && (note.evidence != DeclaredNote::Evidence::kSeen || FileFacts::of(name).exists())) return;
+  if (!is_known && FileFacts::of(name).exists()) return;
   if (!take_back(name, note, versions, progress)) return;
   note.inode = records_.at(name).note.inode;
   note.written_at = records_.at(name).note.written_at;

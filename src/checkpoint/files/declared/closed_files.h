@@ -21,10 +21,21 @@ class ClosedFiles {
 
     DeclaredNote note;
     Origin origin{};
-    bool is_kept = false;                // by a side file, in case the program renames or removes it
-    bool is_dated_too_coarsely = false;  // for a change just after its closing to show; until a save has read it
-    uint64_t noted_at = 0;               // the number of the first save that may have noted it
-    std::string older{};                 // see OpenFile::older
+    std::optional<std::string> keeper{};  // the side file that has its bytes; empty if only the job's end may remove it
+    bool is_dated_too_coarsely = false;   // for a change just after its closing to show; until a save has read it
+    uint64_t noted_at = 0;                // the number of the first save that may have noted it
+    std::string older{};                  // see OpenFile::older
+  };
+  // What a save knows besides the names that it has been given by `note_touch`.
+  struct Sight {
+    std::set<std::string> held;  // open for writing, by other means
+    bool is_partial = false;     // others may have been touched too
+  };
+  struct Saving {
+    DeclaredSave& save;
+    uint64_t number;
+    const Sight& sight;
+    FunctionRef<bool(uint64_t, uint64_t)> may_go_back_to;  // whether a restart may take a save in that half-open range
   };
 
   const std::map<std::string, Record>& all() const { return records_; }
@@ -36,8 +47,10 @@ class ClosedFiles {
   void allow_reopening();
   void clear() { *this = {}; }
 
-  // `number` is this save's. `may_go_back_to` says whether a restart may still take one of those in a half-open range.
-  void save(DeclaredSave& save, uint64_t number, FunctionRef<bool(uint64_t, uint64_t)> may_go_back_to);
+  // The program may have changed it, or all that is in that folder.
+  void note_touch(const std::string& name);
+
+  void save(const Saving& saving);
   // The name gets what the note says. False if no version has the noted bytes.
   bool take_back(const std::string& name, const DeclaredNote& note, Versions& versions, Progress progress);
 
@@ -49,20 +62,23 @@ class ClosedFiles {
   static std::optional<std::string> read_lists(DeclaredNotes& notes);
 
  private:
-  struct LinkOfGoneFile {
-    std::string name;
-    uint64_t inode = 0, noted_at = 0, gone_at = 0;
+  // The side file of a version that saves no longer note.
+  struct FormerVersion {
+    std::string keeper;
+    uint64_t noted_at = 0, gone_at = 0;
   };
 
-  void look_for(const std::string& name, Record& record, uint64_t number);
+  void look_for(const std::string& name, Record& record, const Saving& saving);
+  void note_anew(const std::string& name, Record& record, const FileFacts& facts, const Saving& saving);
+  void keep(const std::string& name, Record& record);
   void list_unlisted();
   void start_list_anew();
   static bool is_untouched(const std::string& name, const Record& record, const FileFacts& facts);
   bool is_in_place(const std::string& name, const DeclaredNote& note, const FileFacts& facts) const;
 
   std::map<std::string, Record> records_;
-  std::set<std::string> unlisted_;
-  std::vector<LinkOfGoneFile> links_;
+  std::set<std::string> unlisted_, touched_;
+  std::vector<FormerVersion> former_;
   std::string list_name_;
   Prefix list_bytes_;
   std::shared_ptr<SyncedFile> list_;

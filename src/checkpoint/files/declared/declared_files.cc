@@ -115,8 +115,11 @@ void DeclaredFiles::close(int descriptor, bool is_abandoned) {
       added_.remove(stream.mapped());
     const OpenPointer open = open_file_of(descriptor);
     names_.erase(descriptor);
-    if (open && is_abandoned) open_.erase(open->file.name());
-    if (open && !is_abandoned) close_file(open);
+    if (!open) return;
+    if (!is_abandoned) return close_file(open);
+    open->file.let_go();
+    for (auto& [loop, each] : loops_) mark_late_writes(each);
+    open_.erase(open->file.name());
   });
 }
 
@@ -128,16 +131,30 @@ void DeclaredFiles::close_file(const OpenPointer& open) {
   open_.erase(file.name());
   if (!is_of_this_incarnation && !open->going_back) return;  // a set-up that closes it before it opens it again
   if (is_of_this_incarnation) make_up_for_points(*open);
+  for (const auto& [loop, each] : loops_) mark_end(file, each);
+  // A calm run opens it only once, so what a save has noted of it is final.
+  if (open->must_end_as && is_before_first_step_of_restart()) {
+    versions_.list_anew();
+    DeclaredNote noted = *open->must_end_as;
+    take_back(*open, 0, noted, kUninterrupted);
+  }
   record_as_closed(*open, false);
+}
+
+// No step call has followed the loop's latest save, so a restart from that has only this to go by.
+void DeclaredFiles::mark_end(const OpenFile& file, const Loop& loop) {
+  const auto saved = loop.lengths_at_save.find(file.name());
+  if (saved != loop.lengths_at_save.end()) file.sides().mark(fmt::format("end-{}-{}", saved->second, file.length()));
 }
 
 void DeclaredFiles::record_as_closed(Open& open, bool is_kept) {
   using enum ClosedFiles::Record::Origin;
   const std::optional<DeclaredNote> note = complete(open);
   if (!note) return;
+  const bool has_keeper = is_kept || (!open.is_of_a_step && open.file.swap_link_for_copy());
   closed_.put(open.file.name(), {.note = *note,
                                  .origin = open.incarnation == incarnation_ ? kOpened : kOpenedBeforeGoingBack,
-                                 .is_kept = is_kept || (!open.is_of_a_step && open.file.swap_link_for_copy()),
+                                 .keeper = has_keeper ? std::optional<std::string>("") : std::nullopt,
                                  .is_dated_too_coarsely = is_freshly_written(note->written_at),
                                  .noted_at = open.noted_at,
                                  .older = is_kept ? "" : open.file.older()});
@@ -162,7 +179,7 @@ std::optional<DeclaredNote> DeclaredFiles::complete(Open& open) try {
   if (const std::optional<FileDoubt> doubt = file.check_length()) doubts_.add(file.name(), *doubt);
   const std::optional<DeclaredNote> note = file.complete();
   if (!note) doubts_.add(file.name(), FileDoubt::kChanged);
-  if (note && open.must_end_as && note->bytes != open.must_end_as)
+  if (note && open.must_end_as && note->bytes != open.must_end_as->bytes)
     provisional_doubts_[file.name()] = FileDoubt::kOpenedLate;
   return note;
 } catch (const std::system_error&) {
@@ -195,6 +212,22 @@ void DeclaredFiles::note_failed_write(int descriptor, int error) {
 void DeclaredFiles::note_buffer(int descriptor) {
   const std::lock_guard lock(mutex_);
   if (const OpenPointer open = open_file_of(descriptor)) open->is_behind_buffer = true;
+}
+
+void DeclaredFiles::note_appending(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  added_.note_appending(name);
+}
+
+std::string DeclaredFiles::warning_of(const std::string& name, FileDoubt doubt) {
+  if (doubts_.is_excused(name) || warned_of_.size() >= kMostNamedFiles || !warned_of_.insert(name).second) return "";
+  return fmt::format("after a restart the job would end with status {}, since {}", kFileInDoubtStatus,
+                     describe_doubt(name, doubt));
+}
+
+void DeclaredFiles::note_touch(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  closed_.note_touch(name);
 }
 
 bool DeclaredFiles::covers(const std::string& name) const {
@@ -301,10 +334,8 @@ void DeclaredFiles::save_open_file(Open& open, uint64_t loop, DeclaredSave& save
   save.open.push_back({name, file.contents(), doubts_.is_excused(name)});
 
   const bool is_late = prologue == open.prologues.end();
-  if ((!is_late && !is_behind_buffer) || !save.warning.empty() || doubts_.is_excused(name)) return;
-  if (warned_of_.size() < kMostNamedFiles && warned_of_.insert(name).second)
-    save.warning = fmt::format("after a restart the job would end with status {}, since {}", kFileInDoubtStatus,
-                               describe_doubt(name, is_late ? FileDoubt::kOpenedLate : FileDoubt::kBehindBuffer));
+  if ((is_late || is_behind_buffer) && save.warning.empty())
+    save.warning = warning_of(name, is_late ? FileDoubt::kOpenedLate : FileDoubt::kBehindBuffer);
 }
 
 bool DeclaredFiles::is_any_loop_in_steps() const {
@@ -328,7 +359,7 @@ void DeclaredFiles::confirm_doubts() {
   for (const auto& [name, doubt] : std::exchange(provisional_doubts_, {})) doubts_.add(name, doubt);
 }
 
-DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point) {
+DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point, const ClosedFiles::Sight& sight) {
   DeclaredSave save{.notes = {.point = point}};
   const std::lock_guard lock(mutex_);
   follow_rejoin();
@@ -341,8 +372,13 @@ DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point) {
     for (const auto& [name, awaited] : awaited_)
       if (awaited.note.owner != DeclaredNote::Owner::kWhoeverOpens) save.notes.files[name] = awaited.note;
     flush_open_files();
-    closed_.save(save, saves_, [&](uint64_t first, uint64_t end) { return may_go_back_to(first, end); });
+    ClosedFiles::Sight with_added = sight;
+    for (std::string& name : added_.regular_files()) with_added.held.insert(std::move(name));
+    closed_.save({save, saves_, with_added, [&](uint64_t first, uint64_t end) { return may_go_back_to(first, end); }});
     added_.save(loop, save);
+    for (const auto& [name, note] : save.notes.files)
+      if (note.evidence == DeclaredNote::Evidence::kAppends && note.is_changed != 0 && save.warning.empty())
+        save.warning = warning_of(name, FileDoubt::kAppended);
     own.lengths_at_save.clear();
     for (const OpenPointer& open : open_files()) {
       save_open_file(*open, loop, save);
@@ -365,22 +401,29 @@ DeclaredNotes DeclaredFiles::pass_on(DeclaredNotes restored) const {
   return restored;
 }
 
-// A restart from that save takes the file back at this call, and never writes those bytes again.
+// A restart from that save takes the files back at the next step call, and never writes those bytes again.
+std::vector<std::string> DeclaredFiles::mark_late_writes(Loop& loop) {
+  std::vector<std::string> names;
+  if (!loop.lengths_at_save.empty()) flush_open_files();
+  for (const auto& [name, length] : std::exchange(loop.lengths_at_save, {})) {
+    const auto found = open_.find(name);
+    const ClosedFiles::Record* const closed = closed_.find(name);
+    if (found != open_.end() ? found->second->file.length() == length : !closed || closed->note.bytes.length == length)
+      continue;
+    SideFiles(name).mark(fmt::format("late-{}", length));
+    names.push_back(name);
+  }
+  return names;
+}
+
 void DeclaredFiles::look_for_late_writes(uint64_t loop) {
   locked("look at a declared file", [&] {
-    flush_open_files();
-    for (const auto& [name, length] : std::exchange(loops_[loop].lengths_at_save, {})) {
+    for (const std::string& name : mark_late_writes(loops_[loop])) {
       const auto found = open_.find(name);
-      const ClosedFiles::Record* const closed = closed_.find(name);
-      if (found != open_.end() ? found->second->file.length() == length
-                               : !closed || closed->note.bytes.length == length)
-        continue;
-      SideFiles(name).mark_late_write(length);
       if (found != open_.end() && found->second->going_back && found->second->going_back->is_to_a_save_by_hand)
         doubts_.add(name, FileDoubt::kWrittenAfterSave);
-      else if (!doubts_.is_excused(name) && warned_of_.size() < kMostNamedFiles && warned_of_.insert(name).second)
-        std::fprintf(stderr, "halyard: warning: after a restart the job would end with status %d, since %s\n",
-                     kFileInDoubtStatus, describe_doubt(name, FileDoubt::kWrittenAfterSave).c_str());
+      if (const std::string warning = warning_of(name, FileDoubt::kWrittenAfterSave); !warning.empty())
+        std::fprintf(stderr, "halyard: warning: %s\n", warning.c_str());
     }
   });
 }
@@ -394,7 +437,16 @@ void DeclaredFiles::finish(uint64_t loop, Progress progress) {
     for (const OpenPointer& open : open_files()) {
       open->file.flush();
       open->prologues.erase(loop);
+      mark_end(open->file, loops_[loop]);
     }
+    loops_[loop].lengths_at_save.clear();
+  });
+}
+
+// If no step was left, the mark does not count, and the bytes tell a restart which of its own are a heading.
+void DeclaredFiles::interrupt(uint64_t loop) {
+  locked("write a declared file", [&] {
+    if (const auto own = loops_.find(loop); own != loops_.end()) mark_late_writes(own->second);
   });
 }
 
@@ -470,10 +522,11 @@ void DeclaredFiles::remove_side_files() {
   SideListing listing;
   const auto remove_those_of = [&](const std::string& name) {
     if (doubts_.all().contains(name) && !doubts_.is_ignored(name)) return;
-    const std::vector<std::string> sides = listing.all_of(SideFiles(name));
+    const SideFiles of_name(name);
+    const std::vector<std::string> sides = listing.all_of(of_name);
     const size_t own = open_.contains(name) ? 2 : 1;  // what it has moved aside, and its claim
     if (!has_begun_a_loop_ && !is_only_rank_ && sides.size() > own) return;
-    for (const std::string& side : sides) remove_side_file(side);
+    of_name.remove_unwanted(sides);
   };
   for (const auto& [name, open] : open_) remove_those_of(name);
   for (const auto& [name, closed] : closed_.all()) remove_those_of(name);

@@ -29,6 +29,13 @@ class DeclaredFiles {
   void note_failed_write(int descriptor, int error);
   // This save has found that a compressor, or the like, holds some of the file's bytes.
   void note_buffer(int descriptor);
+  // Or that a descriptor of the program's can write this file only at its end.
+  void note_appending(const std::string& name);
+
+  // The watch has seen a call that may have changed this file or folder.
+  void note_touch(const std::string& name);
+  // The caller holds the mutex.
+  const ClosedFiles& closed() const { return closed_; }
 
   // Whether the name is that of an open or an added file, which no other check need look at.
   bool covers(const std::string& name) const;
@@ -60,13 +67,15 @@ class DeclaredFiles {
   void reach_point(uint64_t loop, Progress progress);
   // The program has gone beyond the restored step, whether or not it has come to the point.
   void pass_point(uint64_t loop, Progress progress);
-  DeclaredSave save(uint64_t loop, DeclaredNotes::Point point);
+  DeclaredSave save(uint64_t loop, DeclaredNotes::Point point, const ClosedFiles::Sight& sight);
   // For a save of the restored state. It says which files this rank has.
   DeclaredNotes pass_on(DeclaredNotes restored) const;
   // At the step call that follows a save by hand.
   void look_for_late_writes(uint64_t loop);
   // Every member has come to the end of the loop.
   void finish(uint64_t loop, Progress progress);
+  // A member has failed, and the process may end at once.
+  void interrupt(uint64_t loop);
   void forget(uint64_t loop);
 
  private:
@@ -86,8 +95,8 @@ class DeclaredFiles {
     bool is_of_a_step = false;    // it was opened in one
     bool is_behind_buffer = false;
     std::optional<GoingBack> going_back;
-    std::map<uint64_t, Prologue> prologues;  // by loop, if it was open at that loop's first call
-    std::optional<Prefix> must_end_as;       // a saved step had closed it, and the program has opened it again
+    std::map<uint64_t, Prologue> prologues;   // by loop, if it was open at that loop's first call
+    std::optional<DeclaredNote> must_end_as;  // a saved step had closed it, and the program has opened it again
   };
   using OpenPointer = std::shared_ptr<Open>;
 
@@ -120,6 +129,10 @@ class DeclaredFiles {
   // `is_kept` if a side file has its bytes.
   void record_as_closed(Open& open, bool is_kept);
   void close_released_files();
+  // Each file draws one at most.
+  std::string warning_of(const std::string& name, FileDoubt doubt);
+  std::vector<std::string> mark_late_writes(Loop& loop);
+  void mark_end(const OpenFile& file, const Loop& loop);
   std::optional<DeclaredNote> complete(Open& open);
   void save_open_file(Open& open, uint64_t loop, DeclaredSave& save);
   bool is_any_loop_in_steps() const;
@@ -142,7 +155,9 @@ class DeclaredFiles {
   std::optional<Version> version_for(Open& open, DeclaredNote& note, Progress progress);
   void make_up_for_point(Open& open, uint64_t loop, DeclaredNote note, Progress progress);
   void make_up_for_points(Open& open);
+  void look_for_repeated_lines(uint64_t loop, const Restored& restored);
   void resume_late(Open& open);
+  bool is_before_first_step_of_restart() const;
   void judge_unopened(uint64_t loop);
 
   std::recursive_mutex& mutex_;

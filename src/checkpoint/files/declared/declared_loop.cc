@@ -15,8 +15,8 @@ void merge_declared_notes(const DeclaredNotes& from, DeclaredNotes& into) {
       known->second = note;
   into.lists.insert(from.lists.begin(), from.lists.end());
   into.point = from.point;
+  into.are_shared |= from.are_shared;
   into.owner_of_listed = from.owner_of_listed;
-  into.evidence_of_listed = std::max(into.evidence_of_listed, from.evidence_of_listed);
 }
 
 }  // namespace
@@ -113,11 +113,15 @@ DeclaredNotes::Point DeclaredLoop::point_of_call() const {
 }
 
 // Of a save that comes before any call, the notes are as good as those that were restored.
-DeclaredSave DeclaredLoop::begin_save() {
+DeclaredSave DeclaredLoop::begin_save(const ClosedFiles::Sight& sight) {
   if (saved_) return {.notes = files_.pass_on(*saved_)};
   const Point point = point_of_call();
   if (point == Point::kAfterAStep && phase_ == Phase::kInSteps) phase_ = Phase::kAfterASaveByHand;
-  return files_.save(session_.identity(), point);
+  return files_.save(session_.identity(), point, sight);
+}
+
+void DeclaredLoop::interrupt() {
+  error_of([&] { files_.interrupt(session_.identity()); });  // a restart can do without those bytes
 }
 
 void DeclaredLoop::finish() {

@@ -22,6 +22,8 @@ class DeclaredLoop {
   // After that, unless the loop starts from its initial state.
   void restore(uint64_t step);
   void start();
+  // As the restored save has noted it, until the first call.
+  bool are_shared() const { return saved_ && saved_->are_shared; }
   // Instead of either.
   void put_back();
 
@@ -31,8 +33,9 @@ class DeclaredLoop {
     if (is_step) latest_step_ = step;
   }
   // The program's buffers have been flushed.
-  DeclaredSave begin_save();
+  DeclaredSave begin_save(const ClosedFiles::Sight& sight);
   void finish();
+  void interrupt();
 
  private:
   enum class Phase : uint8_t { kBeforeAnyCall, kAtFirstStep, kInSteps, kAfterASaveByHand };

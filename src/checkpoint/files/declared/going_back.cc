@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "checkpoint/files/declared/declared_files.h"
 #include "checkpoint/files/flush.h"
+#include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -20,21 +21,37 @@ std::optional<Version> older_bytes_of(const OpenFile& file, uint64_t most, Progr
   return Version{file.older(), std::move(older), *bytes};
 }
 
-// How many of the bytes from `base` on are the prologue again. The program may write that only at step 0, so what the
-// earlier run wrote after the save has the last word.
+// How many of the bytes from `base` on are the prologue again: all of it, or none if the program writes it only at step
+// 0. What the earlier run wrote after the save must rule one of the two out.
 std::optional<uint64_t> repeated_bytes(const OpenFile& file, uint64_t base, const Version& version, Prologue prologue) {
   const uint64_t saved = version.bytes.length;
   const uint64_t later = version.file ? FileFacts::of(version.file).length - saved : 0;
+  const auto rest = [&](uint64_t offset) { return file.length() - std::min(offset, file.length()); };
+  const auto ends_as_before = [&](uint64_t offset) {
+    return file.sides().has_mark(fmt::format("end-{}-{}", saved, saved + rest(offset)));
+  };
   const auto goes_on_as_before = [&](uint64_t offset) {
-    return file.has_bytes_of(version, {saved, saved + std::min(later, file.length() - std::min(offset, file.length()))},
-                             offset);
+    return later != 0 && rest(offset) != 0 &&
+           file.has_bytes_of(version, {saved, saved + std::min(later, rest(offset))}, offset);
   };
   const uint64_t length = prologue.end - prologue.begin;
+  if (length == 0 || ends_as_before(base)) return 0;
   const bool begins_alike = file.has_bytes_of(version, prologue, base);
-  if (length != 0 && later == 0 && file.length() > base + length) return std::nullopt;  // either may be so
-  if (begins_alike && goes_on_as_before(base + length)) return length;
-  if (later != 0 && goes_on_as_before(base)) return 0;
-  return begins_alike ? std::optional(length) : std::nullopt;
+  if (begins_alike && ends_as_before(base + length)) return length;
+  const bool may_be_repeated = begins_alike && goes_on_as_before(base + length);
+  if (goes_on_as_before(base)) return may_be_repeated ? std::nullopt : std::optional<uint64_t>(0);
+  return begins_alike && later != 0 ? std::optional(length) : std::nullopt;
+}
+
+// Where the first line of `fresh` stands in `saved`, if that has it just once, beside other lines. Steps that all write
+// the same, as they do in a trace of zeros, show nothing.
+std::optional<size_t> only_place_of_first_line(std::string_view fresh, const std::string& saved) {
+  const size_t end = fresh.find('\n');
+  if (end == std::string_view::npos || end + 1 >= saved.size()) return std::nullopt;
+  const std::string line = fmt::format("\n{}", fresh.substr(0, end + 1));
+  const std::string lines = '\n' + saved;
+  const size_t place = lines.find(line);
+  return place != std::string::npos && place == lines.rfind(line) ? std::optional(place) : std::nullopt;
 }
 
 FileDoubt doubt_of_loss(const DeclaredNote& note) {
@@ -138,7 +155,8 @@ void DeclaredFiles::reach_point(uint64_t loop, Progress progress) {
     for (const auto& [name, open] : open_) {
       if (!open->going_back) continue;
       open->going_back->is_to_a_save_by_hand = true;
-      if (open->file.sides().has_late_write(open->file.length())) doubts_.add(name, FileDoubt::kWrittenAfterSave);
+      if (open->file.sides().has_mark(fmt::format("late-{}", open->file.length())))
+        doubts_.add(name, FileDoubt::kWrittenAfterSave);
     }
   });
 }
@@ -154,7 +172,7 @@ void DeclaredFiles::take_all_back(uint64_t loop, Restored& restored, bool spares
       if (!spares_later_saves || !is_known || note.state != NoteState::kOpen)
         take_back_closed(name, loop, note, progress);
     } else if (const OpenPointer open = found->second;
-               note.state == NoteState::kGone || note.state == NoteState::kReplaced) {
+               note.state == NoteState::kGone || note.state == NoteState::kReopened) {
       take_back_removed(open, note);
     } else if (!spares_later_saves || !has_later_save(*open, loop, note, progress)) {
       take_back(*open, loop, note, progress);
@@ -266,8 +284,28 @@ void DeclaredFiles::pass_point(uint64_t loop, Progress progress) {
           take_back_closed(name, loop, note, progress);
       }
     }
+    if (own.restored && own.has_reached_point) look_for_repeated_lines(loop, *own.restored);
     own.restored.reset();
   });
+}
+
+// No call need mark the point of a save by hand. So a heading at the top of the body may have been written again, or
+// what a step had written before its own save.
+void DeclaredFiles::look_for_repeated_lines(uint64_t loop, const Restored& restored) {
+  using enum DeclaredNotes::Point;
+  if (restored.point != kRestore && restored.point != kWithinTheStep) return;
+  flush_open_files();
+  for (const auto& [name, open] : open_) {
+    if (!open->going_back || open->going_back->loop != loop) continue;
+    const uint64_t base = open->going_back->length;
+    const uint64_t first = std::min(open->prologues[loop].begin, base);
+    const std::string fresh = open->file.bytes_within(base, open->file.length());
+    const std::string saved =
+        open->file.bytes_within(restored.point == kRestore ? first : base - std::min(base, kFileBlockBytes), base);
+    const std::optional<size_t> place = only_place_of_first_line(fresh, saved);
+    if (place && (restored.point == kRestore ? *place == 0 : fresh.starts_with(saved.substr(*place))))
+      doubts_.add(name, FileDoubt::kLineAgain);
+  }
 }
 
 // A file that was open at a save is closed only after that save's point.
@@ -312,11 +350,19 @@ void DeclaredFiles::resume_late(Open& open) {
   const ClosedFiles::Record* const closed = closed_.find(name);
   if (!awaited && !closed_.is_restored(name)) return;
   DeclaredNote note = awaited ? awaited.mapped().note : closed->note;
-  if (note.state == NoteState::kClosed) open.must_end_as = note.bytes;
+  if (note.state == NoteState::kClosed) open.must_end_as = note;
   if (note.state != NoteState::kOpen) return;
   versions_.list_anew();
   take_back(open, awaited.mapped().loop, note, kUninterrupted);
   provisional_doubts_[name] = FileDoubt::kOpenedLate;
+}
+
+// A later job may have more to do than the earlier one, and so write other bytes for a good reason.
+bool DeclaredFiles::is_before_first_step_of_restart() const {
+  return std::ranges::any_of(loops_, [](const auto& each) {
+    const Loop& loop = each.second;
+    return loop.restored && loop.restored->is_of_this_job && loop.stage == Loop::Stage::kBeforeAnyCall;
+  });
 }
 
 // Every member is past the point by now, so a file that none has touched is now this one's.

@@ -59,7 +59,7 @@ Bytes DeclaredNotes::encode() const {
   archive::BlockWriter writer;
   writer.put(point);
   writer.put(owner_of_listed);
-  writer.put(evidence_of_listed);
+  writer.put(are_shared);
   write_named(writer, files);
   write_named(writer, lists);
   return std::move(writer).seal(kDeclaredMagic, 1);
@@ -71,7 +71,7 @@ DeclaredNotes DeclaredNotes::decode(ByteView notes) {
   if (!reader) return {.point = Point::kAfterAStep};
   DeclaredNotes result{.point = reader->get<Point>()};
   result.owner_of_listed = reader->get<DeclaredNote::Owner>();
-  result.evidence_of_listed = reader->get<DeclaredNote::Evidence>();
+  result.are_shared = reader->get<uint16_t>();
   result.files = read_named<DeclaredNote>(*reader);
   result.lists = read_named<Prefix>(*reader);
   return result;

@@ -28,9 +28,9 @@ struct Prologue {
 struct DeclaredNote {
   enum class State : uint16_t {
     kOpen,
-    kClosed,
+    kClosed,    // and noted as it is now, whatever the program has made of it since
     kGone,      // closed, and then removed or renamed by the program
-    kReplaced,  // closed, and then changed by it
+    kReopened,  // closed, and now open by other means or no regular file, so its bytes are unknown
     kAdded,     // by halyard_file_add, so it has no digest
     kPlain,     // not declared at that save, so it has none either
   };
@@ -42,16 +42,17 @@ struct DeclaredNote {
   };
   enum class Evidence : uint16_t {
     kSeen,
-    kNotLookedFor,  // a closed file, which the program may have removed before the save
-    kBehindBuffer,  // an open one, whose bytes end in the middle of a compressor's
-    kUnnoted,       // an open one, in notes that are passed on from a save that had none of it
-    kRenamed,       // an open one, to which its name no longer leads
+    kBehindBuffer = 2,  // an open file, whose bytes end in the middle of a compressor's
+    kUnnoted,           // an open one, in notes that are passed on from a save that had none of it
+    kRenamed,           // an open one, to which its name no longer leads
+    kAppends,           // an added one, which can be written only at its end
   };
 
   State state{};
   Owner owner{};
   Evidence evidence{};
-  uint16_t is_changed = 0;  // an added file, since the first call of the loop that saves
+  // An added file, since the first call of the loop that saves. A closed one, by having its bytes overwritten.
+  uint16_t is_changed = 0;
   Prefix bytes{};
   Prologue prologue{};
   uint64_t machine = 0;    // see local_machine_of
@@ -73,9 +74,8 @@ struct DeclaredNotes {
   };
 
   Point point{};
-  // Of all that the lists name.
-  DeclaredNote::Owner owner_of_listed{};
-  DeclaredNote::Evidence evidence_of_listed{};
+  DeclaredNote::Owner owner_of_listed{};  // of all that the lists name
+  uint16_t are_shared = 0;                // members remove files that others have closed
   NotesByName files;
   std::map<std::string, Prefix> lists;  // side files that have the notes of older closed files
 

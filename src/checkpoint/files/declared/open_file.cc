@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "archive/durable_files.h"
 #include "base/error.h"
 #include "checkpoint/files/descriptor_facts.h"
 #include "checkpoint/files/watched_units.h"
@@ -92,6 +93,7 @@ DeclaredNote OpenFile::note() {
     if (!has_name()) note.evidence = DeclaredNote::Evidence::kRenamed;
   }
   if (!std::exchange(is_linked_, true)) sides_.link(identity_.inode);
+  if (!is_noted_) sides_.mark_as_wanted();
   is_noted_ = true;
   return note;
 }
@@ -164,6 +166,11 @@ void OpenFile::go_on_from(Prefix known, std::vector<Contents::Source> sources) {
   const uint64_t end = length();
   hooks_.seek(end);
   cut_and_seek(file_, end);  // Fortran has written beyond it, and seeks only when it next writes
+}
+
+std::string OpenFile::bytes_within(uint64_t begin, uint64_t end) const {
+  std::string bytes(std::min(kFileBlockBytes, end - std::min(begin, end)), '\0');
+  return archive::read_at(file_, begin, std::as_writable_bytes(std::span(bytes))) ? bytes : "";
 }
 
 bool OpenFile::has_bytes_of(const Version& version, Prologue range, uint64_t offset) const {

@@ -60,6 +60,8 @@ class OpenFile {
   void cut_to(Prefix bytes, Progress progress);
   // It gets the version's bytes, and then those of its own from `kept_from` on.
   void refill(const Version& version, uint64_t kept_from, Progress progress);
+  // At most kFileBlockBytes of them, from the beginning.
+  std::string bytes_within(uint64_t begin, uint64_t end) const;
   bool has_bytes_of(const Version& version, Prologue range, uint64_t offset) const;
 
  private:

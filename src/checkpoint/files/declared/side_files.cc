@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
 #include <random>
 
@@ -20,6 +21,11 @@ constexpr std::string_view kSideMark = ".kept-";
 constexpr const char* kMovedMark = "-moved";
 constexpr size_t kLongestBase = 160;  // so that a side file's name has fewer than 255 bytes
 constexpr int kMostLinksToFollow = 40;
+constexpr std::string_view kWantedMark = "for-";
+
+std::atomic<uint64_t> lasting_work = 0;
+
+std::string mark_of_work() { return fmt::format("{}{:016x}", kWantedMark, lasting_work.load()); }
 
 bool takes_no_new_file(const std::string& folder) {
   return faccessat(AT_FDCWD, folder.c_str(), W_OK, AT_EACCESS) != 0 && (errno == EACCES || errno == EPERM);
@@ -161,9 +167,11 @@ std::string SideFiles::copy_aside(const Fd& file, Progress progress) const {
   return side;
 }
 
-void SideFiles::link(uint64_t inode) const {
-  if (FileFacts::of(name_).inode != inode) return;
-  [[maybe_unused]] const int result = ::link(path_of_file(name_).c_str(), path_of_file(link_name(inode)).c_str());
+std::string SideFiles::link(uint64_t inode) const {
+  std::string side = link_name(inode);
+  if (FileFacts::of(name_).inode != inode) return side;
+  [[maybe_unused]] const int result = ::link(path_of_file(name_).c_str(), path_of_file(side).c_str());
+  return side;
 }
 
 bool SideFiles::is_linked(uint64_t inode) const { return FileFacts::of(link_name(inode)).inode == inode; }
@@ -178,8 +186,12 @@ void SideFiles::take_name_again(uint64_t inode) const {
 
 // A file that was emptied in place has other names, which a rename would cut off.
 void SideFiles::give_name_back(uint64_t inode, const std::string& older) const {
-  if (older.ends_with(kMovedMark) && FileFacts::of(older).exists() && FileFacts::of(name_).inode == inode)
-    move_back(older);
+  const Fd source = older.empty() || FileFacts::of(name_).inode != inode ? Fd() : open_to_read(older);
+  if (!source) return;
+  if (older.ends_with(kMovedMark)) return move_back(older);
+  const Fd file(or_throw(open(path_of_file(name_).c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC | kFlagsOfOwnFile)));
+  append_range(file, source, 0, FileFacts::of(source).length, kUninterrupted);
+  sync_data(file);
 }
 
 void SideFiles::move_back(const std::string& side) const {
@@ -194,10 +206,45 @@ bool SideFiles::claim(uint64_t key) const {
 
 void SideFiles::release(uint64_t key) const { remove_side_file(fmt::format("{}by-{:016x}", stem_, key)); }
 
-void SideFiles::mark_late_write(uint64_t length) const { make_mark(fmt::format("{}late-{}", stem_, length)); }
+void SideFiles::mark(std::string_view kind) const { make_mark(stem_ + std::string(kind)); }
 
-bool SideFiles::has_late_write(uint64_t length) const {
-  return FileFacts::of(fmt::format("{}late-{}", stem_, length)).exists();
+bool SideFiles::has_mark(std::string_view kind) const { return FileFacts::of(stem_ + std::string(kind)).exists(); }
+
+void SideFiles::set_lasting_work(uint64_t work) {
+  if (lasting_work == 0) lasting_work = work;
+}
+
+void SideFiles::mark_as_wanted() const {
+  if (lasting_work != 0) mark(mark_of_work());
+}
+
+// A mark does not say which side files its work needs. So it is replaced by a name of that work on each that there is,
+// and later ones are nobody's. Of several marks none can have them all, and everything stays.
+void SideFiles::remove_unwanted(const std::vector<std::string>& all) const {
+  const std::string own = stem_ + mark_of_work();
+  std::vector<std::string> others_marks;
+  std::vector<std::string> unnamed;
+  const FileFacts present = FileFacts::of(name_);
+  for (const std::string& side : all) {
+    if (side.starts_with(own))
+      remove_side_file(side);
+    else if (!std::string_view(side).substr(stem_.size()).starts_with(kWantedMark))
+      unnamed.push_back(side);
+    else if (side.size() == own.size())
+      others_marks.push_back(side);
+  }
+  if (others_marks.size() > 1) return;
+  for (const std::string& side : unnamed) {
+    const FileFacts facts = others_marks.empty() ? FileFacts() : FileFacts::of(side);
+    if (facts.length == 0 || facts.is_same_file(present))
+      remove_side_file(side);
+    else
+      or_throw(
+          rename(path_of_file(side).c_str(), path_of_file(new_name(others_marks[0].substr(stem_.size()))).c_str()));
+  }
+  if (others_marks.empty()) return;
+  sync_folder(folder_of_name(stem_));
+  remove_side_file(others_marks[0]);
 }
 
 std::vector<std::string> SideListing::all_of(const SideFiles& sides) {

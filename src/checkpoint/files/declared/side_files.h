@@ -5,7 +5,10 @@
 //   .report.kept-copy-RANDOM    what a file held before it was cut, or when it was closed
 //   .report.kept-by-KEY         empty: a rank of that job and incarnation has it open
 //   .report.kept-late-LENGTH    empty: the program wrote on between the save by hand at that length and its next step
+//   .report.kept-end-SAVED-ALL  empty: it had these two lengths at a loop's last save by hand, and at that loop's end
 //   .report.kept-list-RANDOM    see ClosedFiles
+//   .report.kept-for-WORK       empty: a checkpoint of that work, which outlives its job, has noted the file
+//   .report.kept-for-WORK-RANDOM   what that may need, once other work has ended and has left it
 //
 // A restore trusts none by its name, but only by its digest. Each function throws std::system_error if the system
 // refuses, and all names are as from name_of_file.
@@ -41,8 +44,8 @@ class SideFiles {
   FileFacts replace_by(const Fd& source, uint64_t length, Progress progress) const;
   // It is synced.
   std::string copy_aside(const Fd& file, Progress progress) const;
-  // Where there are no links, it does nothing.
-  void link(uint64_t inode) const;
+  // Returns that side file's name. Where there are no links, it does nothing.
+  std::string link(uint64_t inode) const;
   bool is_linked(uint64_t inode) const;
   void unlink(uint64_t inode) const;
   // The file with this inode loses the name, and stays as a side file.
@@ -55,8 +58,14 @@ class SideFiles {
   // False if another has it.
   bool claim(uint64_t key) const;
   void release(uint64_t key) const;
-  void mark_late_write(uint64_t length) const;
-  bool has_late_write(uint64_t length) const;
+  void mark(std::string_view kind) const;
+  bool has_mark(std::string_view kind) const;
+
+  // The first call with a number other than 0 names the work of this process, which the next two go by.
+  static void set_lasting_work(uint64_t work);
+  void mark_as_wanted() const;
+  // Removes those of `all` that no other work may need.
+  void remove_unwanted(const std::vector<std::string>& all) const;
 
  private:
   std::string link_name(uint64_t inode) const;

@@ -1,0 +1,65 @@
+#include "archive/asks.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "archive/durable_files.h"
+#include "archive/names.h"
+#include "base/digest.h"
+
+namespace halyard::archive {
+namespace {
+
+std::string file_name_of_ask(const Ask& ask) {
+  return fmt::format("{:x}-{:x}-{:x}-{}-{}", ask.date, ask.job, ask.name, ask.step, ask.is_withdrawn);
+}
+
+Asks read_asks(const std::filesystem::path& folder) {
+  Asks asks;
+  for (const std::string& name : list_privately(folder)) {
+    const Ask ask{number_in(name, 0, 16), number_in(name, 1, 16), number_in(name, 2, 16), number_in(name, 3),
+                  number_in(name, 4)};
+    if (file_name_of_ask(ask) == name) asks.push_back(ask);
+  }
+  return asks;
+}
+
+}  // namespace
+
+uint64_t name_in_asks(std::string_view object) { return digest(std::as_bytes(std::span(object))); }
+
+Asks asks_for(std::span<const ResumeStep> steps, uint64_t job, uint64_t date) {
+  Asks asks;
+  for (const auto& [name, step] : steps)
+    if (!name.empty()) asks.push_back({date, job, name_in_asks(name), step});
+  return asks;
+}
+
+Ask latest_ask(std::span<const Ask> asks, uint64_t name, uint64_t other_name) {
+  Ask latest;
+  for (const Ask& each : asks)
+    if (each.name == name || each.name == other_name) latest = std::max(latest, each);
+  return latest;
+}
+
+// Several users may share the directory, so each has a folder.
+Asks note_asks(const std::filesystem::path& directory, std::span<const Ask> own) {
+  const std::filesystem::path path = directory / fmt::format("asked-by-{}", geteuid());
+  Asks all = read_asks(path);
+  const size_t found = all.size();
+  for (const Ask& ask : own) {
+    const auto is_same = [&](const Ask& each) {
+      return each.job == ask.job && each.name == ask.name && each.is_withdrawn == ask.is_withdrawn;
+    };
+    if (std::ranges::none_of(all, is_same)) all.push_back(ask);
+  }
+  if (all.size() == found) return all;
+  const Folder folder = Folder::make_own(path);
+  for (const Ask& ask : std::span(all).subspan(found)) make_empty_file(folder, file_name_of_ask(ask));
+  folder.sync();
+  return all;
+}
+
+}  // namespace halyard::archive
