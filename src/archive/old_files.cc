@@ -93,7 +93,8 @@ std::vector<OldFile> old_files_in(const std::filesystem::path& directory, bool s
   throw;
 }
 
-void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member, bool has_name_of_outer) {
+void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member,
+                      bool has_name_of_outer) {
   bool has_manifests = false;  // a restore reports one that cannot be read, if it needs it
   if (member == 0) if_possible([&] { has_manifests = has_old_manifests(object_folder(directory, object)); });
   if (has_manifests)

@@ -43,8 +43,8 @@ std::vector<OldFile> old_files_in(const std::filesystem::path& directory, bool s
 std::vector<OldFile> old_files_of(const std::filesystem::path& directory, const std::string& object, int member);
 
 // Throws HALYARD_MISMATCH, and names the cure, if that member of the object would start afresh beside its old files.
-// An inner loop's name once lacked the steps of the loops around it. From some time in format 2 on it had them, so there
-// the files of the bare name may be those of an outer loop that is called the same.
+// An inner loop's name once lacked the steps of the loops around it. From some time in format 2 on it had them, so
+// there the files of the bare name may be those of an outer loop that is called the same.
 void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member,
                       bool has_name_of_outer = true);
 // The same for a --checkpoint-dir, where not even upgraded ones are read.

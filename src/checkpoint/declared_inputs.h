@@ -7,6 +7,10 @@
 #include "base/settings.h"
 #include "checkpoint/session/unanimous.h"
 
+namespace halyard {
+struct Launch;
+}
+
 namespace halyard::checkpoint {
 
 class Agreement;
