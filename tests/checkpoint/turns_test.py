@@ -63,7 +63,8 @@ class Turns(TurnsTest):
     def test_and_a_group_whose_only_host_is_lost_with_its_notes(self) -> None:
         text = TURNS.replace("halyard.Grid(12,", "halyard.Grid(12, group=own,").replace("Checkpoint(state,", "Checkpoint(state, group=own,")
         text = text.replace("grid, count =", "own = halyard.Group([halyard.rank()])\ngrid, count =").replace('say("holding")', 'hold("never")')
-        self.write(text.replace('    if "CHOICE" not in os.environ:', '    if halyard.rank() == 2:').replace('eval(os.environ.get("CHOICE", "0"))', "0 if halyard.rank() == 2 else step"))
+        text = text.replace('    if "CHOICE" not in os.environ:', '    if halyard.rank() == 2:')
+        self.write(text.replace('eval(os.environ.get("CHOICE", "0"))', "0 if halyard.rank() == 2 else step"))
         job = self.start(ranks=3, hosts=3, options="--restarts 1", HOLD=7)
         job.await_matches("holding", 1)
         job.launchers[2].process.kill()

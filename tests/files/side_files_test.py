@@ -423,7 +423,8 @@ class OpenBugs(FilesTest):
 
     def test_line_after_the_only_save(self) -> None:
         """It is the writer that dies."""
-        self.program("WRITES = not WRITES" + textwrap.dedent(Points.BY_HAND).format("step == 3 and (checkpoint.save(4), checkpoint.wait()), print(step, file=file)"))
+        step = "step == 3 and (checkpoint.save(4), checkpoint.wait()), print(step, file=file)"
+        self.program("WRITES = not WRITES" + textwrap.dedent(Points.BY_HAND).format(step))
         self.assert_right_or_named("3", WHOLE + "end\n")
 
     def test_line_before_a_save_that_is_not_repeated(self) -> None:
