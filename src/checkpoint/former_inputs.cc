@@ -78,8 +78,7 @@ void FormerInputs::add_declared(const archive::Inputs& inputs, const Session& se
   const Settings& settings = session.agent().settings();
   archive::TaskInputs news;
   for (archive::Input input : inputs) {
-    const bool is_own_result =
-        settings.trust_inputs && was_changed_since_the_start(input, session.launch());
+    const bool is_own_result = settings.trust_inputs && was_changed_since_the_start(input, session.launch());
     input.path = portable_path(input.path);
     const std::lock_guard lock(mutex_);
     if (is_own_result)
