@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/inventory.h"
+#include "archive/names.h"
 #include "archive/patience.h"
 #include "archive/rejection.h"
 #include "base/threads.h"
