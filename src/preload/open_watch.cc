@@ -4,6 +4,7 @@
 #include <sys/shm.h>
 
 #include "checkpoint/files/exec_calls.h"
+#include "checkpoint/files/move_calls.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -65,16 +66,18 @@ void on_load() {
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses)
-#define DEFINE_CALL(Result, name, parameters, expression)                                   \
-  static constinit void* next_##name = nullptr;                                             \
-  [[gnu::visibility("default")]] Result watched_##name parameters __asm__(#name);           \
-  Result watched_##name parameters {                                                        \
-    const auto real = reinterpret_cast<Result(*) parameters>(next_of(&next_##name, #name)); \
-    return expression;                                                                      \
+#define DEFINE_CALL(Result, name, parameters, expression)                                                    \
+  static constinit void* next_##name = nullptr;                                                              \
+  [[gnu::visibility("default")]] Result watched_##name parameters __asm__(#name);                            \
+  Result watched_##name parameters {                                                                         \
+    [[maybe_unused]] const auto real = reinterpret_cast<Result(*) parameters>(next_of(&next_##name, #name)); \
+    [[maybe_unused]] va_list rest;                                                                           \
+    return expression;                                                                                       \
   }
 #define FIND_CALL(Result, name, ...) next_of(&next_##name, #name);
 // NOLINTEND(bugprone-macro-parentheses)
 HALYARD_OPEN_CALLS(DEFINE_CALL)
+HALYARD_MOVE_CALLS(DEFINE_CALL)
 HALYARD_DESCRIPTOR_CALLS(DEFINE_CALL)
 HALYARD_EXEC_CALLS(DEFINE_CALL)
 
@@ -82,6 +85,7 @@ HALYARD_EXEC_CALLS(DEFINE_CALL)
 [[gnu::constructor]] static void begin() {
   const KeptErrno kept;
   HALYARD_OPEN_CALLS(FIND_CALL)
+  HALYARD_MOVE_CALLS(FIND_CALL)
   HALYARD_DESCRIPTOR_CALLS(FIND_CALL)
   HALYARD_EXEC_CALLS(FIND_CALL)
   dlerror();  // the program must not find ours

@@ -2,6 +2,7 @@
 // MPI-IO do with a snapshot. Only its calls tell which, so such descriptors are tracked. Any other costs one load.
 #pragma once
 
+#include <aio.h>
 #include <sys/uio.h>
 
 #include <cstdio>
@@ -9,7 +10,7 @@
 #include "checkpoint/files/open_log.h"
 
 // The rows are as in HALYARD_OPEN_CALLS.
-#define HALYARD_DESCRIPTOR_CALLS_OF(X, WIDTH)                                                                        \
+#define HALYARD_DESCRIPTOR_CALLS_OF(X, WIDTH, V2)                                                                    \
   X(ssize_t, pread##WIDTH, (int file, void* data, size_t bytes, off_t at), real(for_reading(file), data, bytes, at)) \
   X(ssize_t, __pread##WIDTH##_chk, (int file, void* data, size_t bytes, off_t at, size_t room),                      \
     real(for_reading(file), data, bytes, at, room))                                                                  \
@@ -18,18 +19,34 @@
   X(ssize_t, pwrite##WIDTH, (int file, const void* data, size_t bytes, off_t at),                                    \
     after_writing(file, real(file, data, bytes, at), at))                                                            \
   X(ssize_t, pwritev##WIDTH, (int file, const iovec* parts, int count, off_t at),                                    \
-    after_writing(file, real(file, parts, count, at), at))
+    after_writing(file, real(file, parts, count, at), at))                                                           \
+  X(ssize_t, preadv##WIDTH##V2, (int file, const iovec* parts, int count, off_t at, int flags),                      \
+    real(for_reading(file), parts, count, at, flags))                                                                \
+  X(ssize_t, sendfile##WIDTH, (int to, int from, off_t* at, size_t bytes),                                           \
+    real(for_any_use(to), for_reading(from), at, bytes))                                                             \
+  X(int, aio_read##WIDTH, (aiocb * request), (for_reading(request->aio_fildes), real(request)))                      \
+  X(int, lio_listio##WIDTH, (int mode, aiocb* const* list, int count, sigevent* notice),                             \
+    real(mode, for_any_use(list, count), count, notice))                                                             \
+  X(int, fcntl##WIDTH, (int file, int command, void* argument),                                                      \
+    real(command == F_DUPFD || command == F_DUPFD_CLOEXEC ? for_any_use(file) : file, command, argument))
 #define HALYARD_DESCRIPTOR_CALLS(X)                                                                                \
-  HALYARD_DESCRIPTOR_CALLS_OF(X, )                                                                                 \
-  HALYARD_DESCRIPTOR_CALLS_OF(X, 64)                                                                               \
+  HALYARD_DESCRIPTOR_CALLS_OF(X, , 2)                                                                              \
+  HALYARD_DESCRIPTOR_CALLS_OF(X, 64, v2)                                                                           \
   X(ssize_t, read, (int file, void* data, size_t bytes), real(for_reading(file), data, bytes))                     \
   X(ssize_t, __read_chk, (int file, void* data, size_t bytes, size_t room),                                        \
     real(for_reading(file), data, bytes, room))                                                                    \
   X(ssize_t, readv, (int file, const iovec* parts, int count), real(for_reading(file), parts, count))              \
   X(ssize_t, write, (int file, const void* data, size_t bytes), after_writing(file, real(file, data, bytes), -1))  \
   X(ssize_t, writev, (int file, const iovec* parts, int count), after_writing(file, real(file, parts, count), -1)) \
+  X(ssize_t, copy_file_range, (int from, off_t* at, int to, off_t* to_at, size_t bytes, unsigned flags),           \
+    real(for_reading(from), at, for_any_use(to), to_at, bytes, flags))                                             \
+  X(ssize_t, splice, (int from, off_t* at, int to, off_t* to_at, size_t bytes, unsigned flags),                    \
+    real(for_reading(from), at, for_any_use(to), to_at, bytes, flags))                                             \
   X(FILE*, fdopen, (int file, const char* mode),                                                                   \
-    real(*mode == 'r' || mode[1] == '+' ? for_reading(file) : file, mode))                                         \
+    real(for_any_use(file, *mode == 'r' || std::strchr(mode, '+')), mode))                                         \
+  X(int, dup, (int file), real(for_any_use(file)))                                                                 \
+  X(int, dup2, (int file, int copy), real(for_any_use(file), for_closing(copy)))                                   \
+  X(int, dup3, (int file, int copy, int flags), real(for_any_use(file), for_closing(copy), flags))                 \
   X(int, close, (int file), real(for_closing(file)))
 
 namespace halyard::checkpoint {
@@ -37,10 +54,10 @@ namespace halyard::checkpoint {
 struct Tracked {
   enum class State : uint32_t { kNone, kIdle, kBusy };
 
-  std::atomic<State> state;  // whoever makes it busy owns the rest, and releases that again
-  std::atomic<bool> is_read;
+  std::atomic<State> state;   // whoever makes it busy owns the rest, and releases that again
+  std::atomic<bool> is_read;  // or cannot be
   bool is_cut;
-  int process;
+  std::atomic<int> process;
   uint64_t device;
   Stamp found;
   Extent written;
@@ -56,11 +73,19 @@ inline bool is_tracked(int descriptor) {
          tracked_descriptors[descriptor].state.load(std::memory_order_relaxed) != Tracked::State::kNone;
 }
 
-inline bool begin_to_track(int descriptor, const struct stat& facts) {
+// Its number has been given to another file, so it was closed unseen.
+inline void stop_tracking(int descriptor) {
+  auto idle = Tracked::State::kIdle;
+  if (is_tracked(descriptor) && tracked_descriptors[descriptor].process == getpid())
+    tracked_descriptors[descriptor].state.compare_exchange_strong(idle, Tracked::State::kNone,
+                                                                  std::memory_order_relaxed);
+}
+
+inline bool begin_to_track(int descriptor, const struct stat& facts, bool can_read) {
   if (static_cast<unsigned>(descriptor) >= kMostTrackedDescriptors) return false;
   Tracked& own = tracked_descriptors[descriptor];
   if (own.state.exchange(Tracked::State::kBusy, std::memory_order_acquire) == Tracked::State::kBusy) return false;
-  own.is_read.store(false, std::memory_order_relaxed);
+  own.is_read.store(!can_read, std::memory_order_relaxed);
   own.is_cut = false;
   own.process = getpid();
   own.device = facts.st_dev;
@@ -70,18 +95,32 @@ inline bool begin_to_track(int descriptor, const struct stat& facts) {
   return true;
 }
 
-// `use` says whether to go on tracking. A write that meets another thread's is not counted, which only loses a proof.
-// The descriptor may have been closed unseen, and be another file's by now.
-[[gnu::noinline]] void with_tracked(int descriptor, auto use) {
+// `use` says whether to go on tracking. It is not called if another thread is at it.
+[[gnu::noinline]] bool try_tracked(int descriptor, auto use) {
   const KeptErrno kept;
   Tracked& own = tracked_descriptors[descriptor];
   auto idle = Tracked::State::kIdle;
-  if (!own.state.compare_exchange_strong(idle, Tracked::State::kBusy, std::memory_order_acquire)) return;
+  if (!own.state.compare_exchange_strong(idle, Tracked::State::kBusy, std::memory_order_acquire)) return false;
+  own.state.store(use(own) ? Tracked::State::kIdle : Tracked::State::kNone, std::memory_order_release);
+  return true;
+}
+
+// The descriptor may have been closed unseen, and be another file's by now. So nothing is logged without this.
+bool with_tracked(int descriptor, auto use) {
+  return try_tracked(descriptor, [&](Tracked& own) {
+    struct stat facts {};
+    const bool is_same = facts_of_descriptor(descriptor, &facts) && facts.st_dev == own.device &&
+                         facts.st_ino == own.found.inode && facts.st_nlink > 0;
+    return is_same ? use(own, facts) : own.process != getpid();
+  });
+}
+
+// For a call that has met another thread's, or that leads to others which do not show.
+inline void log_untracked_use(FileEvent::How how, int descriptor) {
+  const KeptErrno kept;
   struct stat facts {};
-  const bool is_same = facts_of_descriptor(descriptor, &facts) && facts.st_dev == own.device &&
-                       facts.st_ino == own.found.inode && facts.st_nlink > 0;
-  const bool goes_on = is_same ? use(own, facts) : own.process != getpid();
-  own.state.store(goes_on ? Tracked::State::kIdle : Tracked::State::kNone, std::memory_order_release);
+  if (facts_of_descriptor(descriptor, &facts) && S_ISREG(facts.st_mode) && facts.st_nlink > 0)
+    log_at_descriptor({.how = how, .device = facts.st_dev, .found = Stamp::of(facts)}, descriptor);
 }
 
 inline void log_written(int descriptor, const Tracked& own, uint64_t length) {
@@ -96,25 +135,56 @@ inline void log_written(int descriptor, const Tracked& own, uint64_t length) {
 inline int for_reading(int descriptor) {
   if (!is_tracked(descriptor) || tracked_descriptors[descriptor].is_read.load(std::memory_order_relaxed))
     return descriptor;
-  with_tracked(descriptor, [=](Tracked& own, const struct stat& facts) {
+  const bool is_logged = with_tracked(descriptor, [=](Tracked& own, const struct stat& facts) {
     if (own.written.covers(facts.st_size)) log_written(descriptor, own, facts.st_size);
     log_at_descriptor({.how = FileEvent::How::kRead, .device = own.device, .found = Stamp::of(facts)}, descriptor);
     own.is_read.store(true, std::memory_order_relaxed);
     return true;
   });
+  if (!is_logged) log_untracked_use(FileEvent::How::kRead, descriptor);
   return descriptor;
 }
 
-// `at` is -1 for the descriptor's own place.
+// A copy of it, or a stream, may do anything that it could.
+inline int for_any_use(int descriptor, bool may_read = true) {
+  if (may_read) for_reading(descriptor);
+  if (is_tracked(descriptor)) log_untracked_use(FileEvent::How::kWritable, descriptor);
+  return descriptor;
+}
+
+// So may another program.
+inline void hand_on_descriptors() {
+  for (int descriptor = 0; descriptor < static_cast<int>(kMostTrackedDescriptors); ++descriptor)
+    if (is_tracked(descriptor) && syscall(SYS_fcntl, descriptor, F_GETFD) == 0) for_any_use(descriptor);
+}
+
+inline aiocb* const* for_any_use(aiocb* const* requests, int count) {
+  for (int at = 0; at < count; ++at)
+    if (requests[at]) for_any_use(requests[at]->aio_fildes);
+  return requests;
+}
+
+// `at` is -1 for the descriptor's own place. A write that meets another thread's is not counted, which only loses a
+// proof. The C library's clock needs no system call, but a tool may have set it back.
 inline ssize_t after_writing(int descriptor, ssize_t bytes, off_t at) {
   if (bytes <= 0 || !is_tracked(descriptor)) return bytes;
-  with_tracked(descriptor, [=](Tracked& own, const struct stat&) {
+  const auto add = [=](Tracked& own) {
     const uint64_t low = at >= 0 ? at : syscall(SYS_lseek, descriptor, 0L, SEEK_CUR) - bytes;
-    FileEvent event = own.event(FileEvent::How::kUpdated);
-    event.flags = low == own.found.length && at < 0 && low > 0 ? FileEvent::kAppends : 0;
-    if (own.written.is_empty()) log_at_descriptor(event, descriptor);
+    timespec time{};
+    clock_gettime(CLOCK_MONOTONIC, &time);
     own.written.add(Extent::of(low, low + bytes));
+    if (own.written_at < nanoseconds_of(time)) own.written_at = nanoseconds_of(time);
+    return true;
+  };
+  bool is_first = false;
+  try_tracked(descriptor, [&](Tracked& own) { return (is_first = own.written.is_empty()) || add(own); });
+  if (!is_first) return bytes;
+  with_tracked(descriptor, [&](Tracked& own, const struct stat&) {
     own.written_at = steady_time();
+    add(own);
+    FileEvent event = own.event(FileEvent::How::kUpdated);
+    event.flags = own.written.low == own.found.length && at < 0 && own.written.low > 0 ? FileEvent::kAppends : 0;
+    log_at_descriptor(event, descriptor);
     return true;
   });
   return bytes;

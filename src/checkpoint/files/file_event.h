@@ -55,10 +55,10 @@ struct FileEvent {
     kUpdated,
     kReplaced,
     kRemoved,
-    kWrittenOver,  // a descriptor that left its bytes has been closed, having written `extent`
-    kMapped,       // shared, and for writing
-    kUnwritten,    // a Fortran unit has dropped bytes that it could not write
-    kFolderMoved,
+    kWrittenOver,    // a descriptor that left its bytes has been closed, having written `extent`
+    kMapped,         // shared, and for writing
+    kUnwritten,      // a Fortran unit has dropped bytes that it could not write
+    kMoved,          // a rename or a link, whose new name follows the old one and a zero
     kPrivateFolder,  // it has been made for this user alone, as by mkdtemp
     kStarting,       // `process` is about to run this program, or has just been told to
     kStarted,        // and that is watched, or has not run
@@ -67,6 +67,10 @@ struct FileEvent {
     kAppends = 1,
     kIsTracked = 2,  // its reads and writes are logged too
     kIsPrivate = 4,  // it has been made under a name that nothing had, for this user alone, as by mkstemp
+    // Of a move:
+    kKeepsSource = 8,
+    kMovesNoFile = 16,  // it is a folder, whose files are logged too, or the program has yet to copy it
+    kIsOnlyRead = 32,   // for now, since the two names are exchanged
   };
 
   How how{};
@@ -78,6 +82,7 @@ struct FileEvent {
   int64_t time = 0;   // by this machine's steady clock, in nanoseconds
   Extent extent{};
   uint64_t length = 0;  // after those writes
+  Stamp source{};       // of a move
 };
 
 }  // namespace halyard::checkpoint

@@ -1,6 +1,7 @@
 #include "checkpoint/files/file_history.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/digest.h"
 #include "checkpoint/session/thresholds.h"
@@ -39,7 +40,8 @@ void FileHistory::begin_life(uint64_t life, bool has_gone_back, WorkStart start)
     to_look_at_.insert(name);
   }
   first_ticks_.clear();
-  first_snapshot_.clear();
+  forms_.clear();
+  noted_in_set_up_ = 0;
 }
 
 bool FileHistory::is_in_steps(uint64_t tick) const {
@@ -63,7 +65,6 @@ FileHistory::File& FileHistory::touch(const std::string& name, const FileEvent& 
 }
 
 void FileHistory::on_event(const std::string& name, const FileEvent& event) {
-  if (event.how == How::kFolderMoved) return on_folder_moved(name, event);
   File& file = touch(name, event);
   if ((event.flags & FileEvent::kIsPrivate) != 0) file.note.marks |= WatchNote::kPrivate;
   const bool appends = (event.flags & FileEvent::kAppends) != 0;
@@ -97,6 +98,7 @@ void FileHistory::on_event(const std::string& name, const FileEvent& event) {
 
 void FileHistory::on_read(const std::string& name, File& file, const FileEvent& event) {
   Deeds& deeds = file.story[era_];
+  if (!deeds.first_read && event.found.length == 0) deeds.marks |= Deeds::kReadNothing;
   if (!deeds.first_read) deeds.first_read = Sight::of(event, machine_);
   if (file.note.whole_tick != event.tick) file.use = File::Use::kReadBack;
   if (!has_gone_back_ || !is_in_steps(event.tick)) return;
@@ -155,21 +157,25 @@ void FileHistory::on_written_over(const std::string& name, File& file, const Fil
   if (event.extent.covers(event.length) && file.use != File::Use::kReadBack) risks_.erase(name);
 }
 
-void FileHistory::on_folder_moved(const std::string& name, FileEvent event) {
-  event.how = How::kRemoved;
-  const std::string folder = name + '/';
-  const std::vector<std::string> within(noted_.lower_bound(folder), noted_.lower_bound(name + char{'/' + 1}));
-  for (const std::string& each : within) on_event(each, event);
-}
-
-// Of the files that are written once, only the first are noted. A restart repeats no other call on such a file.
+// Of the files that steps write once, only the first are noted, and then ever fewer of each form, whose loss shows that
+// of the rest. A restart repeats no other call on such a file.
 void FileHistory::note_change(const std::string& name, File& file, uint64_t tick) {
   file.changed_tick = std::max(file.changed_tick, tick);
   to_look_at_.insert(name);
-  if (noted_.size() < kMostNotedFiles || file.first_tick < tick || !is_in_steps(tick))
+  if (noted_.contains(name)) return;
+  const auto is_sample = [&] {
+    const uint64_t form = form_of_name(name);
+    return (forms_.size() < kMostFormsOfNames || forms_.contains(form)) && std::has_single_bit(++forms_[form].unnoted);
+  };
+  noted_in_set_up_ += !is_in_steps(tick);
+  if (noted_.size() < kMostNotedFiles + noted_in_set_up_ || file.first_tick < tick || !is_in_steps(tick) || is_sample())
     noted_.insert(name);
-  else if (!noted_.contains(name))
+  else
     lacks_files_ = true;
+}
+
+void FileHistory::note_thinning(const std::string& name) {
+  if (thinned_.size() < kMostNotedFiles) thinned_.insert(form_of_name(name));
 }
 
 void FileHistory::settle_writable(const std::string& name, File& file, const Stamp& found, uint64_t tick) {
@@ -205,18 +211,19 @@ void FileHistory::look(std::span<const HeldFile> held, uint64_t tick) {
     if (file.writable && file.writable->tick != 0 && open) file.writable->tick = tick;
     settle_writable(name, file, found, tick);
     file.writable.reset();
-    file.note.marks &= ~uint64_t{WatchNote::kOpen | WatchNote::kUnflushed};
+    file.note.marks &= ~uint64_t{WatchNote::kOpen | WatchNote::kUnflushed | WatchNote::kMapped};
     if (open) {
       file.writable = {.stamp = found, .offset = open->offset, .appends = open->appends};
       file.note.marks |= WatchNote::kOpen | (open->is_unflushed ? uint64_t{WatchNote::kUnflushed} : 0);
+      if (open->is_mapped) file.note.marks |= WatchNote::kMapped;
       noted_.insert(name);
     }
     if (!file.is_restored || to_look_at_.contains(name)) file.note.stamp = found;
     if (noted_.contains(name)) refresh(name, file);
-    if (first_snapshot_.empty() && found.exists() && !open && is_in_steps(file.changed_tick) &&
-        !file.note.has(WatchNote::kPrivate))
-      first_snapshot_ = name;
-    steps_thin_ |= file.use == File::Use::kThinned && !found.exists();
+    if (found.exists() && !open && is_in_steps(file.changed_tick) && !file.note.has(WatchNote::kPrivate))
+      if (const uint64_t form = form_of_name(name); forms_.size() < kMostFormsOfNames || forms_.contains(form))
+        if (std::string& first = forms_[form].first_snapshot; first.empty()) first = name;
+    if (file.use == File::Use::kThinned && !found.exists()) note_thinning(name);
     // Scratch under a name of its own is of no interest once it has gone.
     if (!found.exists() && file.note.has(WatchNote::kPrivate) && !file.is_restored) {
       for (std::set<std::string>* names : {&noted_, &read_, &updated_, &cleared_}) names->erase(name);
@@ -257,7 +264,9 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
   file.note.marks |= note.marks & WatchNote::kLeftOut;
   uint64_t marks = 0;
   if (note.has(WatchNote::kUnflushed)) marks |= Deeds::kWasUnflushed;
-  if (note.has(WatchNote::kPrivate)) marks |= Deeds::kPrivate;
+  if (note.has(WatchNote::kPrivate | WatchNote::kMapped)) marks |= Deeds::kPrivate;  // libraries map such files
+  has_lost_a_private_file_ |= note.has(WatchNote::kPrivate) && note.stamp.exists() &&
+                              note.has(WatchNote::kChangedInLoop | WatchNote::kUnflushed);
   const bool is_skipped =
       note.has(WatchNote::kChangedInLoop) || (note.tick() != 0 && !file.first_call && !file.is_restored);
   if (marks == 0 && !is_skipped) return;
@@ -273,21 +282,36 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
   if (note.has(WatchNote::kChangedInLoop)) file.changed_tick = tick;
   const uint64_t own_marks = file.note.marks & (WatchNote::kLeftOut | WatchNote::kOpen | WatchNote::kUnflushed);
   file.note = note;
-  file.note.marks = own_marks | (note.marks & (WatchNote::kPrivate | WatchNote::kUnsettled));
+  file.note.marks = own_marks | (note.marks & (WatchNote::kPrivate | WatchNote::kMapped | WatchNote::kUnsettled));
   file.is_restored = true;
   unsettled_.erase(name);
   if (is_of_this_job || !deeds.has(Deeds::kGone) || file_system_.stamp_of(name).exists()) return;
   // Between two jobs, the user may well have put the output elsewhere.
   deeds.marks &= ~uint64_t{Deeds::kGone};
   file.note.stamp = {};
-  if (!note.has(WatchNote::kPrivate)) taken_away_.insert(name);
+  if (!deeds.has(Deeds::kPrivate)) taken_away_.insert(name);
 }
 
 // Another process may move the snapshots away as they come, and then would not spare the first.
-void FileHistory::look_for_first_snapshot() {
-  const auto first = files_.find(first_snapshot_);
-  if (first != files_.end() && first->second.note.stamp.exists() && !steps_thin_)
-    steps_thin_ = !file_system_.stamp_of(first_snapshot_).exists();
+void FileHistory::look_for_first_snapshots() {
+  for (const auto& [form, known] : forms_) {
+    const auto first = files_.find(known.first_snapshot);
+    if (first != files_.end() && first->second.note.stamp.exists() && !thinned_.contains(form) &&
+        !file_system_.stamp_of(first->first).exists())
+      note_thinning(first->first);
+  }
+}
+
+// What a calm run's set-up replaces is always noted. Steps may replace a file that is not.
+void FileHistory::mark_what_was_emptied(const SavedHistory& saved) {
+  const Era before{era_.life, era_.number - 1};
+  for (auto& [name, file] : files_) {
+    const auto deeds = file.story.find(before);
+    if (deeds == file.story.end() || !deeds->second.first_whole || deeds->second.first_whole.changed_at == 0) continue;
+    if (deeds->second.has(Deeds::kReplaced) ? before.number == 0 && !saved.files.contains(name)
+                                            : !file_system_.stamp_of(name).exists())
+      file.story[era_].marks |= Deeds::kEmptiedEarly;
+  }
 }
 
 void FileHistory::skip(const SavedHistory& saved, uint64_t tick, bool is_by_hand) {
@@ -297,9 +321,10 @@ void FileHistory::skip(const SavedHistory& saved, uint64_t tick, bool is_by_hand
   inputs_.insert(saved.inputs.begin(), saved.inputs.end());
   lacks_files_ |= saved.lacks_files;
   finds_all_noted_ &= !saved.lacks_files;
-  steps_thin_ |= saved.steps_thin;
+  thinned_.insert(saved.thinned.begin(), saved.thinned.end());
   tick_after_save_by_hand_ = is_by_hand ? tick : 0;
   for (const auto& [name, file] : saved.files) skip_file(name, file, tick, saved.is_of_this_job);
+  mark_what_was_emptied(saved);
 }
 
 // A later date on another file of its folder shows that the file system's clock has gone on. An open file that is only
@@ -325,12 +350,12 @@ void FileHistory::settle_stamps() {
 
 SavedHistory FileHistory::save(uint64_t loop, uint64_t tick) {
   settle_stamps();
-  look_for_first_snapshot();
+  look_for_first_snapshots();
   for (const std::string& name : std::exchange(cleared_, {}))
     if (File& file = files_.at(name); !file.note.stamp.exists()) file.story[era_].marks |= Deeds::kCleared;
   const auto first = first_ticks_.find(loop);
   SavedHistory saved{
-      .tick = tick, .lacks_files = lacks_files_, .steps_thin = steps_thin_, .start = start_, .inputs = inputs_};
+      .tick = tick, .lacks_files = lacks_files_, .thinned = thinned_, .start = start_, .inputs = inputs_};
   const auto add = [&](const std::string& name) {
     const File& file = files_.at(name);
     SavedHistory::File own{file.note, has_gone_back_ ? story_of(name, file) : Story()};
@@ -362,8 +387,15 @@ Story FileHistory::story_of(const std::string& name, const File& file) {
   return story;
 }
 
-void FileHistory::for_each_story(FunctionRef<void(const std::string&, Story)> visit) {
-  for (const auto& [name, file] : files_) visit(name, story_of(name, file));
+void FileHistory::for_each_story(const Habits& of_all_ranks, FunctionRef<void(const std::string&, Story)> visit) {
+  for (const auto& [name, file] : files_) {
+    Story story = story_of(name, file);
+    for (auto& [era, deeds] : story)
+      if (of_all_ranks.lacks_files && deeds.has(Deeds::kEmptiedEarly)) deeds.marks |= Deeds::kSkipped | Deeds::kUnlike;
+    if (std::ranges::binary_search(of_all_ranks.thinned, form_of_name(name)))
+      story[{era_.life}].marks |= Deeds::kThinned;
+    visit(name, std::move(story));
+  }
 }
 
 std::optional<Stamp> FileHistory::first_stamp_of(const std::string& name) const {
@@ -390,9 +422,11 @@ bool FileHistory::is_left_out(const std::string& name) const {
   return file != files_.end() && file->second.note.has(WatchNote::kLeftOut);
 }
 
-bool FileHistory::is_private(const std::string& name) const {
+std::optional<uint64_t> FileHistory::private_since(const std::string& name) const {
   const auto file = files_.find(name);
-  return file != files_.end() && file->second.note.has(WatchNote::kPrivate) && file->second.note.whole_tick != 0;
+  if (file == files_.end() || !file->second.note.has(WatchNote::kPrivate) || file->second.note.whole_tick == 0)
+    return std::nullopt;
+  return file->second.first_tick;
 }
 
 void FileHistory::warn(const std::string& name, FileDoubt risk) {

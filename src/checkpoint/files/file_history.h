@@ -34,7 +34,7 @@ struct HeldFile {
   std::string name;
   Stamp stamp{};
   uint64_t offset = 0;
-  bool appends = false, is_unflushed = false;
+  bool appends = false, is_unflushed = false, is_mapped = false;
 };
 
 class FileHistory {
@@ -60,14 +60,25 @@ class FileHistory {
   SavedHistory save(uint64_t loop, uint64_t tick);
 
   bool has_gone_back() const { return has_gone_back_; }
-  Circumstances circumstances() const { return {.life = era_.life, .steps_thin = steps_thin_}; }
-  void for_each_story(FunctionRef<void(const std::string& name, Story story)> visit);
+  uint64_t life() const { return era_.life; }
+  // Some events have been missed.
+  void note_blindness() { lacks_files_ = true; }
+  // What the stories of other ranks depend on.
+  struct Habits {
+    bool lacks_files = false;
+    std::vector<uint64_t> thinned;  // sorted. See SavedHistory.
+  };
+  Habits habits() const { return {!finds_all_noted_, {thinned_.begin(), thinned_.end()}}; }
+  void for_each_story(const Habits& of_all_ranks, FunctionRef<void(const std::string& name, Story story)> visit);
   std::optional<Stamp> first_stamp_of(const std::string& name) const;
   bool was_emptied(const std::string& name) const;  // in this life
   // For an event that is yet to be given.
   bool removes_anothers(const std::string& name, const FileEvent& event) const;
   bool is_left_out(const std::string& name) const;
-  bool is_private(const std::string& name) const;
+  // The tick at which it was made, if its name is this life's own.
+  std::optional<uint64_t> private_since(const std::string& name) const;
+  // Whether skipped steps had written a file under such a name, which was still there at their save.
+  bool has_lost_a_private_file() const { return has_lost_a_private_file_; }
   // The closed files that steps have added to or changed in place since the last call, which a save is to sync.
   std::set<std::string> take_updated() { return std::exchange(updated_, {}); }
   // Those that an earlier job has saved, and that this one has not found.
@@ -101,13 +112,14 @@ class FileHistory {
   void on_whole(const std::string& name, File& file, const FileEvent& event);
   void on_update(const std::string& name, File& file, uint64_t tick, bool appends, uint64_t length);
   void on_written_over(const std::string& name, File& file, const FileEvent& event);
-  void on_folder_moved(const std::string& name, FileEvent event);
   void note_change(const std::string& name, File& file, uint64_t tick);
   void settle_writable(const std::string& name, File& file, const Stamp& found, uint64_t tick);
   void refresh(const std::string& name, File& file);
   void settle_stamps();
   void skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick, bool is_of_this_job);
-  void look_for_first_snapshot();
+  void mark_what_was_emptied(const SavedHistory& saved);
+  void note_thinning(const std::string& name);
+  void look_for_first_snapshots();
   uint64_t marks_of_comparison(const std::string& name, const WatchNote& note);
   Story story_of(const std::string& name, const File& file);
   void warn(const std::string& name, FileDoubt risk);
@@ -117,13 +129,19 @@ class FileHistory {
   const uint64_t machine_;
   WorkStart start_;
   Era era_;
-  bool has_gone_back_ = false, lacks_files_ = false, finds_all_noted_ = true, steps_thin_ = false;
+  bool has_gone_back_ = false, lacks_files_ = false, finds_all_noted_ = true, has_lost_a_private_file_ = false;
   std::unordered_map<std::string, File> files_;
   std::map<uint64_t, uint64_t> first_ticks_;  // of the running loops
   uint64_t first_step_tick_ = UINT64_MAX;     // of this life
   uint64_t tick_after_save_by_hand_ = 0;
   std::set<std::string> noted_, read_, to_look_at_, updated_, cleared_, taken_away_;
-  std::string first_snapshot_;
+  size_t noted_in_set_up_ = 0;
+  struct Form {
+    std::string first_snapshot;
+    uint64_t unnoted = 0;
+  };
+  std::map<uint64_t, Form> forms_;
+  std::set<uint64_t> thinned_;
   std::map<std::string, int64_t> unsettled_;  // and since when each has had its stamp
   std::map<uint64_t, uint64_t> inputs_;
   FileDoubts risks_;

@@ -91,6 +91,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kUnwatched:
       return "is a program whose files Halyard cannot watch, since it is static or lacks LD_PRELOAD; link it "
              "dynamically, or write its output yourself";
+    case kWasPrivate:
+      return "was written under a temporary name, and so lacks what the saved steps wrote under another; give it the "
+             "same name at each start, and open a growing file with halyard_file_open";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }

@@ -72,6 +72,7 @@ enum class FileDoubt : uint32_t {
   kUnwatched,
   kBehindFilter,
   kLineAgain,
+  kWasPrivate,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);

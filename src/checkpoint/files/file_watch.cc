@@ -42,34 +42,63 @@ void FileWatch::take_log() {
   // A writer that is killed in the middle of a record hides all that follow.
   for (const Time deadline = now() + kTimeToWriteAnEvent; !take_events(visit);) {
     if (now() > deadline || has_watch_been_blind() || unwatched_.contains(kNameOfUnwatchedFiles))
-      return void(unwatched_.insert(kNameOfUnwatchedFiles));
+      return note_blindness();
     std::this_thread::sleep_for(kHeldStreamCheckPeriod);
   }
-  if (has_watch_been_blind()) unwatched_.insert(kNameOfUnwatchedFiles);
+  if (has_watch_been_blind()) note_blindness();
+}
+
+void FileWatch::note_blindness() {
+  unwatched_.insert(kNameOfUnwatchedFiles);
+  history_.note_blindness();
 }
 
 void FileWatch::on_event(FileEvent event, const std::string& path) {
   using enum FileEvent::How;
   if (event.how == kStarting || event.how == kStarted) return on_start(event, path);
+  if (event.how == kMoved) return on_move(event, path.substr(0, path.find('\0')), path.substr(path.find('\0') + 1));
   const std::string name = name_of_resolved_file(path);
-  if (event.how == kPrivateFolder) return void(private_folders_.insert(name));
+  if (event.how == kPrivateFolder) return void(private_names_[name] = event.tick);
   if (event.how != kRead) on_touch_(name);
   struct stat facts {};
   facts.st_dev = event.device;
   facts.st_ino = event.found.inode;
   if (is_no_output(path) || (event.found.exists() && is_inherited(facts))) return;
   if (event.how == kUnwritten) return is_declared_(name) ? void() : doubts_.add(name, FileDoubt::kUnwritten);
-  if (event.how == kMapped || (event.how != kRead && is_private(name))) event.flags |= FileEvent::kIsPrivate;
+  if (event.how != kRead && is_private(name)) event.flags |= FileEvent::kIsPrivate;
   if (history_.removes_anothers(name, event) && !is_declared_(name)) has_removed_anothers_ = true;
   history_.on_event(name, event);
-  if (event.how == kMapped && may_be_shared_memory(path)) return history_.leave_out(name);
+  if (event.how == kMapped && (may_be_shared_memory(path) || path.ends_with("-shm"))) return history_.leave_out(name);
   if (event.how == kMapped) mapped_.insert(path);
+}
+
+// The new name gets what the old one had, so that has been read. A private file is the program's own memory only as
+// long as it stays private.
+void FileWatch::on_move(FileEvent event, const std::string& from, const std::string& to) {
+  using enum FileEvent::How;
+  const std::string old_name = name_of_resolved_file(from), new_name = name_of_resolved_file(to);
+  std::optional<uint64_t> made =
+      private_names_.contains(old_name) ? private_names_.at(old_name) : history_.private_since(old_name);
+  if (made && *made < event.tick && is_private(new_name))
+    private_names_[new_name] = *made;
+  else if (made && *made < event.tick && history_.has_lost_a_private_file() && !is_no_output(to) &&
+           !is_declared_(new_name))
+    doubts_.add(new_name, FileDoubt::kWasPrivate);
+  const uint16_t flags = std::exchange(event.flags, 0);
+  if ((flags & FileEvent::kMovesNoFile) != 0) return;
+  const auto log = [&](FileEvent::How how, const Stamp& found, const std::string& path) {
+    on_event({.how = how, .device = event.device, .found = found, .tick = event.tick, .time = event.time}, path);
+  };
+  log(kRead, event.source, from);
+  if ((flags & FileEvent::kIsOnlyRead) != 0) return;
+  if ((flags & FileEvent::kKeepsSource) == 0) log(kRemoved, event.source, from);
+  log(kReplaced, event.found, to);
 }
 
 bool FileWatch::is_private(const std::string& name) const {
   if (has_number(name, std::to_string(getpid()))) return true;
-  for (size_t end = name.find('/'); end != name.npos && !private_folders_.empty(); end = name.find('/', end + 1))
-    if (private_folders_.contains(name.substr(0, end))) return true;
+  for (size_t end = name.find('/'); end != name.npos && !private_names_.empty(); end = name.find('/', end + 1))
+    if (private_names_.contains(name.substr(0, end))) return true;
   return false;
 }
 
@@ -113,8 +142,8 @@ void FileWatch::add_mapped_files(std::vector<HeldFile>& held) {
     const std::string name = name_of_resolved_file(path);
     const Stamp stamp = files_.stamp_of(name);
     history_.on_event(name, {.how = FileEvent::How::kMapped, .found = stamp, .tick = present_tick()});
-    if (const auto open = std::ranges::find(held, name, &HeldFile::name); open == held.end())
-      held.push_back({name, stamp});
+    const auto open = std::ranges::find(held, name, &HeldFile::name);
+    (open == held.end() ? held.emplace_back(HeldFile{name, stamp}) : *open).is_mapped = true;
   }
 }
 
@@ -167,28 +196,30 @@ void FileWatch::end_loop(uint64_t loop) {
 void FileWatch::judge(Group* world, bool is_over) {
   take_log();
   struct {
-    uint64_t has_gone_back, has_had_a_loop, steps_thin;
-  } words{has_gone_back(), has_had_a_loop_, history_.circumstances().steps_thin};
+    uint64_t has_gone_back, has_had_a_loop;
+  } words{has_gone_back(), has_had_a_loop_};
   if (world) Agreement(*world).maximum(words);
   if (words.has_gone_back == 0 || words.has_had_a_loop == 0) return;
   find_unwatched_children();
   doubt_what_was_unwatched();
   if (!has_gone_back()) look({});
+  const FileHistory::Habits habits = pool_habits(world, history_.habits());
   std::vector<FileCase> cases;
-  history_.for_each_story([&](const std::string& name, Story story) {
+  history_.for_each_story(habits, [&](const std::string& name, Story story) {
     if (doubts_.is_ignored(name) || is_declared_(name) || history_.is_left_out(database_of(name)))
-      story[{history_.circumstances().life}].marks |= Deeds::kExempt;
+      story[{history_.life()}].marks |= Deeds::kExempt;
     cases.push_back({name, std::move(story)});
   });
-  const Circumstances circumstances{history_.circumstances().life, is_over, words.steps_thin != 0};
-  for (const auto& [name, doubt] : joint_verdict(world, std::move(cases), circumstances)) doubts_.add(name, doubt);
-  if (is_over && !circumstances.steps_thin) warn_of_files_taken_away();
+  for (const auto& [name, doubt] : joint_verdict(world, cases, {history_.life(), is_over})) doubts_.add(name, doubt);
+  if (is_over) warn_of_files_taken_away(habits.thinned);
 }
 
-void FileWatch::warn_of_files_taken_away() {
+void FileWatch::warn_of_files_taken_away(std::span<const uint64_t> thinned) {
   std::vector<std::string> names;
   for (const std::string& name : history_.taken_away())
-    if (!doubts_.is_excused(name) && !is_declared_(name) && !files_.stamp_of(name).exists()) names.push_back(name);
+    if (!doubts_.is_excused(name) && !is_declared_(name) && !std::ranges::binary_search(thinned, form_of_name(name)) &&
+        !files_.stamp_of(name).exists())
+      names.push_back(name);
   if (names.empty()) return;
   std::fprintf(
       stderr,
@@ -200,7 +231,7 @@ void FileWatch::warn_of_files_taken_away() {
 std::string FileWatch::next_warning(std::span<const SeenFile> open) {
   FileDoubts risks;
   for (const SeenFile& file : open)
-    if (!file.is_only_synced && file.note.kind == FileNote::Kind::kUnflushed && !history_.is_private(file.name))
+    if (!file.is_only_synced && file.note.kind == FileNote::Kind::kUnflushed && !history_.private_since(file.name))
       risks.emplace(file.name, FileDoubt::kUnflushed);
   for (const std::string& name : unwatched_) risks.emplace(name, FileDoubt::kUnwatched);
   if (warned_of_.size() >= kMostNamedFiles) return "";

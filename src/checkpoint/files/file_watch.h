@@ -51,10 +51,12 @@ class FileWatch {
 
   void on_event(FileEvent event, const std::string& path);
   void on_start(const FileEvent& event, const std::string& program);
+  void on_move(FileEvent event, const std::string& from, const std::string& to);
   bool is_private(const std::string& name) const;
   void add_mapped_files(std::vector<HeldFile>& held);
   void find_unwatched_children();
-  void warn_of_files_taken_away();
+  void warn_of_files_taken_away(std::span<const uint64_t> thinned);
+  void note_blindness();
   void doubt_what_was_unwatched();
 
   Doubts& doubts_;
@@ -62,7 +64,8 @@ class FileWatch {
   const OnTouch on_touch_;
   RealFiles files_;
   FileHistory history_{files_, number_of_boot()};
-  std::set<std::string> private_folders_, mapped_;
+  std::map<std::string, uint64_t> private_names_;  // of folders and renamed files, each with the tick of its making
+  std::set<std::string> mapped_;
   std::map<pid_t, Start> starts_;
   std::set<std::string> unwatched_;  // programs, and kNameOfUnwatchedFiles
   std::set<std::string> warned_of_;

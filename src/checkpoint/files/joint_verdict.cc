@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/digest.h"
+#include "checkpoint/files/real_files.h"
 #include "checkpoint/session/thresholds.h"
 #include "collective/operations.h"
 
@@ -65,29 +66,33 @@ std::optional<size_t> place_in(const std::vector<Item>& sorted, const Item& item
 
 struct Chapter {
   uint64_t key = 0;
+  Disk disk;
   Era era;
   auto operator<=>(const Chapter&) const = default;
 };
 
-// Collective. Each of the `unsure` gets all members' deeds. One that all only read needs none.
-void pool_stories(Group& group, std::span<const FileCase> cases, std::span<FileCase* const> unsure) {
+// Collective. It gives all members' deeds to the files of which some member is unsure. One that all only read has none.
+std::map<uint64_t, std::map<Disk, Story>> pool_stories(Group& group, std::span<const FileCase> cases,
+                                                       std::span<const FileCase* const> unsure, Disks& disks) {
   std::vector<uint64_t> keys;
   keys.reserve(unsure.size());
   for (const FileCase* each : unsure) keys.push_back(key_of_case(*each));
+  std::vector<uint64_t> wanted = keys;
+  std::ranges::sort(wanted);
   keys = union_of(group, std::move(keys));
   std::vector<uint64_t> is_written(keys.size());
-  std::multimap<uint64_t, const Story*> asked_for;
+  std::multimap<size_t, const FileCase*> asked_for;
   for (const FileCase& each : cases) {
     const std::optional<size_t> place = place_in(keys, key_of_case(each));
     if (!place) continue;
-    asked_for.emplace(keys[*place], &each.story);
+    asked_for.emplace(*place, &each);
     for (const auto& [era, deeds] : each.story) is_written[*place] |= deeds.has(~Deeds::kOfReaders);
   }
   reduce_items(group, std::span(is_written), keep_greater);
   std::map<Chapter, const Deeds*> own;
-  for (const auto& [key, story] : asked_for)
-    if (is_written[place_in(keys, key).value_or(0)] != 0)
-      for (const auto& [era, deeds] : *story) own[{key, era}] = &deeds;
+  for (const auto& [place, each] : asked_for)
+    if (is_written[place] != 0)
+      for (const auto& [era, deeds] : each->story) own[{keys[place], disks.of(each->name), era}] = &deeds;
   std::vector<Chapter> chapters;
   chapters.reserve(own.size());
   for (const auto& [chapter, deeds] : own) chapters.push_back(chapter);
@@ -95,23 +100,36 @@ void pool_stories(Group& group, std::span<const FileCase> cases, std::span<FileC
   std::vector<Deeds> all(chapters.size());
   for (const auto& [chapter, deeds] : own) all[place_in(chapters, chapter).value_or(0)] = *deeds;
   reduce_items<Deeds>(group, all, [](Deeds& into, const Deeds& from) { into.merge(from); });
-  for (FileCase* each : unsure) {
-    const uint64_t key = key_of_case(*each);
-    for (auto at = std::ranges::lower_bound(chapters, Chapter{key}); at != chapters.end() && at->key == key; ++at)
-      each->story[at->era] = all[at - chapters.begin()];
-  }
+  std::map<uint64_t, std::map<Disk, Story>> stories;
+  for (size_t at = 0; at < all.size(); ++at)
+    if (const auto& [key, disk, era] = chapters[at]; place_in(wanted, key)) stories[key][disk][era] = all[at];
+  return stories;
 }
 
 }  // namespace
 
-FileDoubts joint_verdict(Group* group, std::vector<FileCase> cases, const Circumstances& circumstances) {
-  std::vector<FileCase*> unsure;
-  for (FileCase& each : cases)
+FileHistory::Habits pool_habits(Group* group, FileHistory::Habits own) {
+  if (!group || group->members().size() == 1) return own;
+  uint64_t lacks_files = own.lacks_files;
+  reduce_items(*group, std::span(&lacks_files, 1), keep_greater);
+  return {lacks_files != 0, union_of(*group, std::move(own.thinned))};
+}
+
+FileDoubts joint_verdict(Group* group, std::span<const FileCase> cases, const Circumstances& circumstances) {
+  std::vector<const FileCase*> unsure;
+  for (const FileCase& each : cases)
     if (needs_other_ranks(each.story, circumstances.life)) unsure.push_back(&each);
-  if (group && group->members().size() > 1) pool_stories(*group, cases, unsure);
+  Disks disks;
+  std::map<uint64_t, std::map<Disk, Story>> pooled;
+  if (group && group->members().size() > 1) pooled = pool_stories(*group, cases, unsure, disks);
   FileDoubts doubts;
-  for (const FileCase* each : unsure)
-    if (const std::optional<FileDoubt> doubt = verdict(each->story, circumstances)) doubts[each->name] = *doubt;
+  for (const FileCase* each : unsure) {
+    const auto all = pooled.find(key_of_case(*each));
+    const std::optional<FileDoubt> doubt = all == pooled.end()
+                                               ? verdict({{Disk(), each->story}}, {}, circumstances)
+                                               : verdict(all->second, disks.of(each->name), circumstances);
+    if (doubt) doubts[each->name] = *doubt;
+  }
   return doubts;
 }
 

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "checkpoint/files/verdict.h"
+#include "checkpoint/files/file_history.h"
 #include "collective/group.h"
 
 namespace halyard::checkpoint {
@@ -14,7 +14,9 @@ struct FileCase {
   Story story;
 };
 
-// Collective, unless `group` is null. Each member gets the doubts about the files that it was not sure of.
-FileDoubts joint_verdict(Group* group, std::vector<FileCase> cases, const Circumstances& circumstances);
+// These are collective, unless `group` is null.
+FileHistory::Habits pool_habits(Group* group, FileHistory::Habits own);
+// Each member gets the doubts about the files that it was not sure of.
+FileDoubts joint_verdict(Group* group, std::span<const FileCase> cases, const Circumstances& circumstances);
 
 }  // namespace halyard::checkpoint

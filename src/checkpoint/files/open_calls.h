@@ -1,4 +1,4 @@
-// The C library's calls that open, cut, rename or remove a file, and what each adds to the log. Both libraries have
+// The C library's calls that open, cut or remove a file, and what each adds to the log. Both libraries have
 // this.
 #pragma once
 
@@ -31,12 +31,6 @@
   X(int, remove, (const char* path), removing(AT_FDCWD, path, [&] { return real(path); }))                           \
   X(int, unlink, (const char* path), removing(AT_FDCWD, path, [&] { return real(path); }))                           \
   X(int, unlinkat, (int at, const char* path, int flags), removing(at, path, [&] { return real(at, path, flags); })) \
-  X(int, rename, (const char* from, const char* to),                                                                 \
-    renaming(AT_FDCWD, from, AT_FDCWD, to, [&] { return real(from, to); }))                                          \
-  X(int, renameat, (int at, const char* from, int to_at, const char* to),                                            \
-    renaming(at, from, to_at, to, [&] { return real(at, from, to_at, to); }))                                        \
-  X(int, renameat2, (int at, const char* from, int to_at, const char* to, unsigned flags),                           \
-    renaming(at, from, to_at, to, [&] { return real(at, from, to_at, to, flags); }))                                 \
   X(int, mkdir, (const char* path, mode_t mode),                                                                     \
     after_making_folder(real(path, mode), mode == S_IRWXU ? path : nullptr))                                         \
   X(char*, mkdtemp, (char* name), after_making_folder(real(name)))
@@ -62,7 +56,14 @@ struct Named {
   }
   void log(FileEvent::How how, int at, const char* name) const {
     const KeptErrno kept;
-    if (open_log && name && *name) log_at_name({.how = how, .device = device, .found = stamp}, at, name);
+    const FileEvent event{.how = how, .flags = FileEvent::kIsTracked, .device = device, .found = stamp};
+    if (open_log && name && *name) with_path_of(at, name, [&](std::string_view path) { open_log->add(event, {path}); });
+  }
+  // A call has failed that a lost step may have made, and whose result this then is.
+  void log_as_made_before(int at, const char* name) const {
+    if (kind != S_IFREG) return;
+    log(FileEvent::How::kWritable, at, name);
+    log(FileEvent::How::kUpdated, at, name);
   }
 };
 
@@ -88,10 +89,12 @@ class Opening {
     using enum FileEvent::How;
     const int access = flags_ & O_ACCMODE;
     if (descriptor < 0 && errno == ENOENT && access == O_RDONLY) Named().log(kRead, at_, name_);
+    if (descriptor < 0 && errno == EEXIST && name_) Named::of(at_, name_, 0).log_as_made_before(at_, name_);
     const KeptErrno kept;
     struct stat facts {};
     if (descriptor < 0 || !facts_of_descriptor(descriptor, &facts) || !S_ISREG(facts.st_mode) || facts.st_nlink == 0)
       return;
+    stop_tracking(descriptor);
     FileEvent event{.how = kRead, .device = facts.st_dev, .found = Stamp::of(facts)};
     const bool is_new = (flags_ & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL), appends = (flags_ & O_APPEND) != 0;
     if (is_new || (flags_ & O_TRUNC) != 0) {
@@ -99,7 +102,7 @@ class Opening {
       event.found = emptied_;
       if (is_new && (mode_ & ACCESSPERMS) == (S_IRUSR | S_IWUSR)) event.flags = FileEvent::kIsPrivate;
     } else if (access != O_RDONLY) {
-      const bool is_tracked = can_track && !appends && begin_to_track(descriptor, facts);
+      const bool is_tracked = can_track && !appends && begin_to_track(descriptor, facts, access == O_RDWR);
       if (access == O_RDWR && !is_tracked) log_at_descriptor(event, descriptor);
       event.how = kWritable;
       event.flags = appends ? FileEvent::kAppends : is_tracked ? FileEvent::kIsTracked : 0;
@@ -140,20 +143,6 @@ int removing(int at, const char* name, auto remove) {
   const Named file = Named::of(at, name, AT_SYMLINK_NOFOLLOW);
   const int result = remove();
   if (result == 0 ? file.kind == S_IFREG : errno == ENOENT) file.log(FileEvent::How::kRemoved, at, name);
-  return result;
-}
-
-// The new name gets what the old one had, so that has been read.
-int renaming(int at, const char* from, int to_at, const char* to, auto rename) {
-  using enum FileEvent::How;
-  const Named source = Named::of(at, from, AT_SYMLINK_NOFOLLOW), target = Named::of(to_at, to, AT_SYMLINK_NOFOLLOW);
-  const int result = rename();
-  if (result == 0 && source.kind == S_IFDIR) source.log(kFolderMoved, at, from);
-  if (result == 0 ? source.kind != S_IFREG : errno != ENOENT || source.kind != 0) return result;
-  source.log(kRead, at, from);
-  source.log(kRemoved, at, from);
-  if (result == 0) target.log(kReplaced, to_at, to);
-  if (result != 0 && target.kind == S_IFREG) target.log(kUpdated, to_at, to);  // a lost step may have moved it there
   return result;
 }
 

@@ -14,6 +14,7 @@
 #include <cstring>
 #include <ctime>
 #include <initializer_list>
+#include <string_view>
 
 #include "checkpoint/files/file_event.h"
 
@@ -24,6 +25,8 @@ inline int64_t steady_time() {
   syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
   return nanoseconds_of(time);
 }
+
+using Pieces = std::initializer_list<std::string_view>;
 
 struct OpenLog {
   static constexpr const char* kVariable = "_HALYARD_OPEN_LOG";  // has the memory's number, and `token`
@@ -47,28 +50,32 @@ struct OpenLog {
   Record* record_at(uint64_t place) { return reinterpret_cast<Record*>(reinterpret_cast<char*>(this + 1) + place); }
 
   // Within a tick only the first event of each kind matters, so a loop that opens one file fills no memory.
-  bool is_repeat(const FileEvent& event, const char* path, size_t path_bytes) {
+  bool is_repeat(const FileEvent& event, Pieces path) {
     using enum FileEvent::How;
     if (event.how == kWrittenOver || event.how == kStarting || event.how == kStarted) return false;
     uint64_t key = event.tick << 16 | static_cast<uint64_t>(event.how) << 8 | event.flags;
-    for (size_t at = 0; at < path_bytes; ++at) {
-      key = (key ^ static_cast<unsigned char>(path[at])) * 0x9e3779b97f4a7c15;
-      key ^= key >> 29;
-    }
+    for (const std::string_view piece : path)
+      for (const unsigned char letter : piece) {
+        key = (key ^ letter) * 0x9e3779b97f4a7c15;
+        key ^= key >> 29;
+      }
     return recent[key % kRecentEvents].exchange(key, std::memory_order_relaxed) == key;
   }
 
-  void add(FileEvent event, const char* path, size_t path_bytes) {
+  void add(FileEvent event, Pieces path) {
     event.tick = tick.load(std::memory_order_relaxed);
-    if (is_full.load(std::memory_order_relaxed) != 0 || is_repeat(event, path, path_bytes)) return;
+    if (is_full.load(std::memory_order_relaxed) != 0 || is_repeat(event, path)) return;
     if (event.time == 0) event.time = steady_time();
+    size_t path_bytes = 0;
+    for (const std::string_view piece : path) path_bytes += piece.size();
     const uint64_t bytes = (sizeof(Record) + path_bytes + 7) / 8 * 8;
     const uint64_t place = used.fetch_add(bytes, std::memory_order_acquire);
     if (place + bytes > room) return is_full.store(1, std::memory_order_relaxed);
     Record* const record = record_at(place);
     record->path_bytes = path_bytes;
     record->event = event;
-    std::memcpy(reinterpret_cast<char*>(record + 1), path, path_bytes);
+    void* end = record + 1;
+    for (const std::string_view piece : path) end = mempcpy(end, piece.data(), piece.size());
     record->bytes.store(bytes, std::memory_order_release);
   }
 };
@@ -123,23 +130,24 @@ inline size_t put_path_of(int at, const char* name, char* path, size_t room) {
 }
 
 // A signal handler's stack may have no room for the longest path, so only that takes it.
-[[gnu::noinline]] void log_with_path(const FileEvent& event, auto put_path) {
+[[gnu::noinline]] void with_path(auto put_path, auto use) {
   for (const size_t room : {size_t{256}, size_t{2} * PATH_MAX}) {
     char* const path = static_cast<char*>(alloca(room));
     const size_t bytes = put_path(path, room);
     if (bytes == room) continue;
     if (bytes == 0 || *path != '/') return open_log->is_full.store(1, std::memory_order_relaxed);
     if (bytes > 6 && (std::memcmp(path, "/proc/", 6) == 0 || std::memcmp(path, "/sys/", 5) == 0)) return;
-    return open_log->add(event, path, bytes);
+    return use(std::string_view(path, bytes));
   }
 }
 
 inline void log_at_descriptor(const FileEvent& event, int descriptor) {
-  log_with_path(event, [=](char* path, size_t room) { return put_path_of(descriptor, path, room); });
+  with_path([=](char* path, size_t room) { return put_path_of(descriptor, path, room); },
+            [&](std::string_view path) { open_log->add(event, {path}); });
 }
 
-inline void log_at_name(const FileEvent& event, int at, const char* name) {
-  log_with_path(event, [=](char* path, size_t room) { return put_path_of(at, name, path, room); });
+void with_path_of(int at, const char* name, auto use) {
+  with_path([=](char* path, size_t room) { return put_path_of(at, name, path, room); }, use);
 }
 
 }  // namespace halyard::checkpoint

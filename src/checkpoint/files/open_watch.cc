@@ -14,6 +14,7 @@
 #include "base/time.h"
 #include "checkpoint/files/exec_calls.h"
 #include "checkpoint/files/loaded_code.h"
+#include "checkpoint/files/move_calls.h"
 #include "checkpoint/files/watched_units.h"
 #include "checkpoint/session/thresholds.h"
 
@@ -101,7 +102,8 @@ int for_mapping(int descriptor, int protection, int flags) {
 #define DEFINE_CALL(Result, name, parameters, expression) \
   Result(*real_##name) parameters = nullptr;              \
   Result watched_##name parameters {                      \
-    const auto real = real_##name;                        \
+    [[maybe_unused]] const auto real = real_##name;       \
+    [[maybe_unused]] va_list rest;                        \
     return expression;                                    \
   }
 #define DEFINE_CALLS(Result, name, parameters, expression)              \
@@ -117,6 +119,7 @@ int for_mapping(int descriptor, int protection, int flags) {
 #define LIST_CALLS(Result, name, ...) Diversion{#name, HOOK(watched_, real_, name), HOOK(watched_tools_, tools_, name)},
 // NOLINTEND(bugprone-macro-parentheses)
 HALYARD_OPEN_CALLS(DEFINE_CALLS)
+HALYARD_MOVE_CALLS(DEFINE_CALLS)
 HALYARD_DESCRIPTOR_CALLS(DEFINE_CALLS)
 HALYARD_EXEC_CALLS(DEFINE_CALL)
 MAPPING_CALL(DEFINE_CALL, mmap)
@@ -176,8 +179,8 @@ auto diversions() {
                     of_fortran("_gfortran_st_write", write_watched_unit, &real_write_unit),
                     of_fortran("write", write_for_unit, &real_write_for_unit, true),
                     of_module_user("write", write_for_unit, &real_write_for_unit),
-                    HALYARD_OPEN_CALLS(LIST_CALLS) HALYARD_DESCRIPTOR_CALLS(LIST_CALLS) HALYARD_EXEC_CALLS(LIST_CALL)
-                        MAPPING_CALL(LIST_CALL, mmap) MAPPING_CALL(LIST_CALL, mmap64)};
+                    HALYARD_OPEN_CALLS(LIST_CALLS) HALYARD_MOVE_CALLS(LIST_CALLS) HALYARD_DESCRIPTOR_CALLS(LIST_CALLS)
+                        HALYARD_EXEC_CALLS(LIST_CALL) MAPPING_CALL(LIST_CALL, mmap) MAPPING_CALL(LIST_CALL, mmap64)};
 }
 #undef DEFINE_CALL
 #undef DEFINE_CALLS

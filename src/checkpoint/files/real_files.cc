@@ -15,7 +15,22 @@ int64_t grain_of(const Stamp& stamp) {
   return Duration(stamp.has_whole_seconds() ? kCoarsestFileTime : kFileTimeTick).count();
 }
 
+uint64_t number_of_kernel() {
+  std::string boot;
+  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
+  return digest(std::as_bytes(std::span(boot)));
+}
+
 }  // namespace
+
+Disk Disks::of(const std::string& name) {
+  const std::string path = path_of_file(name), folder = path.substr(0, std::max<size_t>(path.rfind('/'), 1));
+  if (const auto known = by_folder_.find(folder); known != by_folder_.end()) return known->second;
+  const struct stat facts = facts_of_file(folder);
+  if (facts.st_ino == 0 && folder != path) return by_folder_[folder] = of(folder);
+  static const uint64_t kernel = number_of_kernel();
+  return by_folder_[folder] = {local_machine_of(folder) == 0 ? 0 : mix(kernel, facts.st_dev) | 1, facts.st_ino};
+}
 
 int64_t file_time() {
   timespec time{};
@@ -24,11 +39,9 @@ int64_t file_time() {
 }
 
 uint64_t number_of_boot() {
-  std::string boot;
-  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
   struct stat clocks {};
   stat("/proc/self/ns/time", &clocks);
-  return mix(digest(std::as_bytes(std::span(boot))), clocks.st_ino, this_machine()) | 1;
+  return mix(number_of_kernel(), clocks.st_ino, this_machine()) | 1;
 }
 
 // To close a file that the program has open would drop its locks.

@@ -20,6 +20,15 @@ class RealFiles : public FileSystem {
   std::map<std::string, uint64_t> machines_;  // by folder
 };
 
+// It asks once for each folder.
+class Disks {
+ public:
+  Disk of(const std::string& name);
+
+ private:
+  std::map<std::string, Disk> by_folder_;
+};
+
 // In nanoseconds, by the clock that dates this machine's files.
 int64_t file_time();
 // It stands for this machine's steady clock.

@@ -1,13 +1,19 @@
 #include "checkpoint/files/saved_history.h"
 
 #include "archive/sealed_block.h"
+#include "base/digest.h"
 
 namespace halyard::checkpoint {
+
+uint64_t form_of_name(std::string name) {
+  std::erase_if(name, [](char letter) { return letter >= '0' && letter <= '9'; });
+  return digest(std::as_bytes(std::span(name)));
+}
 
 void SavedHistory::merge(SavedHistory other) {
   tick = std::max(tick, other.tick);
   lacks_files |= other.lacks_files;
-  steps_thin |= other.steps_thin;
+  thinned.merge(other.thinned);
   if (start.machine == 0) start = other.start;
   inputs.merge(other.inputs);
   files.merge(other.files);
@@ -28,7 +34,9 @@ std::string SavedHistory::encode() const {
     static_assert(std::has_unique_object_representations_v<Value>);
     bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
   };
-  put(std::array<uint64_t, 3>{tick, lacks_files, steps_thin});
+  put(std::array<uint64_t, 2>{tick, lacks_files});
+  put(uint64_t{thinned.size()});
+  for (const uint64_t form : thinned) put(form);
   put(start);
   put(uint64_t{inputs.size()});
   for (const auto& [key, version] : inputs) put(std::array{key, version});
@@ -51,8 +59,10 @@ SavedHistory SavedHistory::decode(const std::string& bytes) {
   const auto for_each_item = [&](auto get_item) {
     for (auto left = reader.get<uint64_t>(); left > 0 && !reader.has_overrun(); --left) get_item();
   };
-  const auto [tick, lacks_files, steps_thin] = reader.get<std::array<uint64_t, 3>>();
-  SavedHistory saved{tick, lacks_files != 0, steps_thin != 0, reader.get<WorkStart>()};
+  const auto [tick, lacks_files] = reader.get<std::array<uint64_t, 2>>();
+  SavedHistory saved{tick, lacks_files != 0};
+  for_each_item([&] { saved.thinned.insert(reader.get<uint64_t>()); });
+  saved.start = reader.get<WorkStart>();
   for_each_item([&] {
     const auto [key, version] = reader.get<std::array<uint64_t, 2>>();
     saved.inputs[key] = version;
@@ -82,7 +92,7 @@ SavedHistory SavedHistory::of_old_notes(const std::map<std::string, FileNote>& n
     if (old.is_changed != 0 || old.kind == kLost) note.marks |= WatchNote::kChangedInLoop;
     if (old.kind < kOfSteps) note.marks |= WatchNote::kOpen;
     if (old.kind == kUnflushed) note.marks |= WatchNote::kUnflushed;
-    saved.steps_thin |= old.kind == kWhole && old.is_at_end != 0;
+    if (old.kind == kWhole && old.is_at_end != 0) saved.thinned.insert(form_of_name(name));
   }
   return saved;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "checkpoint/files/verdict.h"
@@ -17,6 +18,7 @@ struct WatchNote {
     kPrivate = 8,
     kLeftOut = 16,    // it is declared, or is shared memory
     kUnsettled = 32,  // a later change might leave the same stamp, so only `digest` tells, if there is one
+    kMapped = 64,
   };
 
   uint64_t marks = 0;
@@ -35,6 +37,9 @@ struct WorkStart {
   int64_t time = 0;
 };
 
+// The same for names that differ only in their digits.
+uint64_t form_of_name(std::string name);
+
 struct SavedHistory {
   struct File {
     WatchNote note;
@@ -42,7 +47,8 @@ struct SavedHistory {
   };
 
   uint64_t tick = 0;
-  bool lacks_files = false, steps_thin = false;
+  bool lacks_files = false;
+  std::set<uint64_t> thinned{};  // the forms of the files that steps remove in their course
   WorkStart start{};
   std::map<std::string, File> files{};
   std::map<uint64_t, uint64_t> inputs{};  // the version that a calm run first reads, by a digest of the name

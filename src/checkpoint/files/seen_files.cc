@@ -29,23 +29,36 @@ bool is_in_cache(const std::string& path) {
   return home && path.starts_with(cache) && !path_of_file("").starts_with(cache);
 }
 
-// SQLite opens even an input for writing. With no write-ahead log it holds back only an open transaction, for which it
-// locks a byte.
-bool is_idle_database(int descriptor) {
+bool is_unlocked(int descriptor, off_t byte) {
+  struct flock lock {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1
+  };
+  return syscall(SYS_fcntl, descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+}
+
+// SQLite opens even an input for writing. It holds back only an open transaction, for which it locks a byte of the
+// database, or of the index of its write-ahead log. That log must be empty.
+bool is_idle_database(int descriptor, const std::string& name, std::span<const Output> outputs) {
   constexpr std::string_view kMark = "SQLite format 3";
   constexpr size_t kPlaceOfWriteVersion = 18;
-  constexpr off_t kReservedByte = 0x40000001;
-  std::array<char, kPlaceOfWriteVersion + 1> head{};
-  struct flock lock {
-    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kReservedByte, .l_len = 1
+  constexpr off_t kReservedByte = 0x40000001, kWritersByteOfIndex = 120;
+  const auto has_no_log = [&](const std::string& database) {
+    const struct stat index = facts_of_file(database + "-shm");
+    return facts_of_file(database + "-wal").st_size == 0 && std::ranges::any_of(outputs, [&](const Output& each) {
+             return each.facts.st_ino == index.st_ino && each.facts.st_dev == index.st_dev &&
+                    is_unlocked(each.descriptor, kWritersByteOfIndex);
+           });
   };
+  if (const std::string database = database_of(name); !database.empty()) return has_no_log(database);
+  std::array<char, kPlaceOfWriteVersion + 1> head{};
   return syscall(SYS_pread64, descriptor, head.data(), head.size(), 0L) == std::ssize(head) &&
-         std::string_view(head.data(), kMark.size()) == kMark && head.back() == 1 &&
-         syscall(SYS_fcntl, descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+         std::string_view(head.data(), kMark.size()) == kMark && is_unlocked(descriptor, kReservedByte) &&
+         (head.back() == 1 || has_no_log(name));
 }
 
 // A pipe is like the standard output, whose lines may come twice. So only one that was not flushed matters.
-std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines) {
+std::optional<SeenFile> see_file(const Output& output, std::span<const Output> all, const Fd& folder,
+                                 std::map<dev_t, uint64_t>& machines) {
   if (output.flushed == Flushed::kDoesNotMatter) return std::nullopt;
   const std::string path = path_behind(folder, output.descriptor);
   if (path.empty()) return std::nullopt;  // another thread has closed it
@@ -70,7 +83,7 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
   const auto length = static_cast<uint64_t>(file.facts.st_size);
   file.offset = std::max(syscall(SYS_lseek, output.descriptor, 0L, SEEK_CUR), 0L);
   const bool is_flushed = output.flushed == Flushed::kYes || output.flushed == Flushed::kSequential ||
-                          (output.flushed == Flushed::kUnknown && is_idle_database(output.descriptor));
+                          (output.flushed == Flushed::kUnknown && is_idle_database(output.descriptor, file.name, all));
   file.note = {.kind = is_flushed ? FileNote::Kind::kFlushed : FileNote::Kind::kUnflushed,
                .appends = (output.flags & O_APPEND) != 0 || output.flushed == Flushed::kSequential,
                .end = {length},
@@ -108,7 +121,7 @@ std::vector<SeenFile> see_files(std::span<const Output> outputs) {
   std::map<std::pair<dev_t, ino_t>, size_t> places;
   const Fd folder(open("/proc/thread-self/fd", O_PATH | O_CLOEXEC));
   for (const Output& output : outputs) {
-    std::optional<SeenFile> file = see_file(output, folder, machines);
+    std::optional<SeenFile> file = see_file(output, outputs, folder, machines);
     if (!file) continue;
     const auto [place, is_new] = places.try_emplace({file->facts.st_dev, file->facts.st_ino}, files.size());
     if (is_new) {

@@ -119,14 +119,15 @@ std::set<uint64_t> earlier_lives(const Story& story, uint64_t present) {
   return lives;
 }
 
-// What no later code can cure. A read that has no proof is harmless only if the job never changes the file after it.
-std::optional<FileDoubt> lasting_doubt(const Life& life, bool is_changed_later) {
-  const bool is_changed = life.is_changed() || is_changed_later;
-  if (life.has(Deeds::kPrivate) && !is_changed && !life.has_unproven_read) return std::nullopt;
+// What no later code can cure. A read that has no proof is harmless only if the job never changes the file after it,
+// or only removes it, which no lost step has done if the read has found it. `changes` are those of all lives.
+std::optional<FileDoubt> lasting_doubt(const Life& life, uint64_t changes) {
+  if (life.has(Deeds::kPrivate) && changes == 0 && !life.has_unproven_read) return std::nullopt;
   if (life.has(Deeds::kWasUnflushed)) return FileDoubt::kUnflushed;
   if (life.has_unproven_read && life.has(Deeds::kElsewhere)) return FileDoubt::kElsewhere;
   if (life.doubt) return life.doubt;
-  if (life.has_unproven_read && is_changed) return life.how_it_is_read_back();
+  if (changes == Deeds::kRemoved && !life.has(Deeds::kReadNothing)) return std::nullopt;
+  if (life.has_unproven_read && changes != 0) return life.how_it_is_read_back();
   return std::nullopt;
 }
 
@@ -134,6 +135,28 @@ uint64_t marks_in(const Story& story) {
   uint64_t marks = 0;
   for (const auto& [era, deeds] : story) marks |= deeds.marks;
   return marks;
+}
+
+std::optional<FileDoubt> verdict_of_one_file(const Story& story, const Circumstances& circumstances) {
+  const uint64_t marks = marks_in(story);
+  if ((marks & Deeds::kExempt) != 0) return std::nullopt;
+  std::optional<FileDoubt> inherited;
+  for (const uint64_t each : earlier_lives(story, circumstances.life)) {
+    const Life life(story, each, true, marks);
+    if (const std::optional<FileDoubt> doubt = lasting_doubt(life, marks & Deeds::kChanges)) return doubt;
+    if (life.is_left_wrong()) inherited = life.how_it_is_wrong();
+  }
+  const Life life(story, circumstances.life, !inherited);
+  const uint64_t changes = inherited ? Deeds::kChanges : life.marks & Deeds::kChanges;
+  if (const std::optional<FileDoubt> doubt = lasting_doubt(life, changes)) return doubt;
+  if (!circumstances.is_over)
+    return life.is_left_wrong() && life.has(Deeds::kAppended) ? std::optional(life.how_it_is_wrong()) : std::nullopt;
+  if ((marks & (Deeds::kCleared | Deeds::kThinned)) == Deeds::kCleared) return FileDoubt::kCleared;
+  if (life.is_right) return std::nullopt;
+  if (inherited) return inherited;
+  if (life.is_changed()) return life.how_it_is_wrong();
+  if (life.is_gone && !life.has(Deeds::kPrivate | Deeds::kThinned)) return life.how_it_has_lost_output();
+  return std::nullopt;
 }
 
 }  // namespace
@@ -156,25 +179,19 @@ void Deeds::merge(const Deeds& other) {
   if (is_one_machine && cover.sight.time < other.cover.sight.time) cover.sight.time = other.cover.sight.time;
 }
 
-std::optional<FileDoubt> verdict(const Story& story, const Circumstances& circumstances) {
-  const uint64_t marks = marks_in(story);
-  if ((marks & Deeds::kExempt) != 0) return std::nullopt;
-  std::optional<FileDoubt> inherited;
-  for (const uint64_t each : earlier_lives(story, circumstances.life)) {
-    const Life life(story, each, true, marks);
-    if (const std::optional<FileDoubt> doubt = lasting_doubt(life, (marks & Deeds::kChanges) != 0)) return doubt;
-    if (life.is_left_wrong()) inherited = life.how_it_is_wrong();
+// A host may export its disk to the others.
+std::optional<FileDoubt> verdict(const std::map<Disk, Story>& stories, const Disk& own,
+                                 const Circumstances& circumstances) {
+  Story of_all, of_the_same;
+  for (const auto& [disk, story] : stories) {
+    const bool is_same = disk.folder == own.folder && (disk.local == own.local || disk.local == 0 || own.local == 0);
+    for (const auto& [era, deeds] : story) {
+      of_all[era].merge(deeds);
+      if (is_same) of_the_same[era].merge(deeds);
+    }
   }
-  const Life life(story, circumstances.life, !inherited);
-  if (const std::optional<FileDoubt> doubt = lasting_doubt(life, inherited.has_value())) return doubt;
-  if (!circumstances.is_over)
-    return life.is_left_wrong() && life.has(Deeds::kAppended) ? std::optional(life.how_it_is_wrong()) : std::nullopt;
-  if ((marks & Deeds::kCleared) != 0 && !circumstances.steps_thin) return FileDoubt::kCleared;
-  if (life.is_right) return std::nullopt;
-  if (inherited) return inherited;
-  if (life.is_changed()) return life.how_it_is_wrong();
-  if (life.is_gone && !circumstances.steps_thin && !life.has(Deeds::kPrivate)) return life.how_it_has_lost_output();
-  return std::nullopt;
+  const std::optional<FileDoubt> doubt = verdict_of_one_file(of_the_same, circumstances);
+  return doubt || stories.size() == 1 ? doubt : verdict_of_one_file(of_all, circumstances);
 }
 
 bool needs_other_ranks(const Story& story, uint64_t life) {

@@ -44,7 +44,8 @@ struct Deeds {
     kUnlike = 1 << 7,
     kGone = 1 << 8,  // or shorter
     kElsewhere = 1 << 9,
-    kPrivate = 1 << 10,  // its name is that life's own
+    kPrivate = 1 << 10,       // its name is that life's own
+    kEmptiedEarly = 1 << 21,  // before the skip, which may have passed steps that wrote it and had no room for a note
     // What the calls have done:
     kReplaced = 1 << 11,
     kRemoved = 1 << 12,
@@ -53,9 +54,13 @@ struct Deeds {
     kCleared = 1 << 15,  // removed just after the restore of a save by hand, which may be before that save's point
     kOpenedToAppend = 1 << 16,
     kReadInSteps = 1 << 17,
-    kExempt = 1 << 18,  // it is declared or ignored
+    kReadNothing = 1 << 18,  // a first read has found it missing or empty
+    // What the whole job knows:
+    kExempt = 1 << 19,   // it is declared or ignored
+    kThinned = 1 << 20,  // steps remove earlier steps' files with such names, so lost ones may have removed it
   };
-  static constexpr uint64_t kOfReaders = kUntouched | kFoundMissing | kFoundEmpty | kReadInSteps;
+  static constexpr uint64_t kOfReaders =
+      kUntouched | kFoundMissing | kFoundEmpty | kReadInSteps | kReadNothing | kThinned;
   static constexpr uint64_t kChanges = kReplaced | kRemoved | kUpdated | kAppended;
 
   // The writes of one tick through descriptors that had left the old bytes.
@@ -84,11 +89,19 @@ struct Era {
 using Story = std::map<Era, Deeds>;
 
 struct Circumstances {
-  uint64_t life = 0;        // the present one
-  bool is_over = false;     // otherwise later code may yet make or remove a file
-  bool steps_thin = false;  // steps remove files of earlier steps, so lost ones may have
+  uint64_t life = 0;     // the present one
+  bool is_over = false;  // otherwise later code may yet make or remove a file
 };
-std::optional<FileDoubt> verdict(const Story& story, const Circumstances& circumstances);
+
+// Where a rank finds the folder of a file. One path may lead to another on each host.
+struct Disk {
+  uint64_t local = 0;  // for one machine's own file system, or 0 for a server's
+  uint64_t folder = 0;
+  auto operator<=>(const Disk&) const = default;
+};
+// Of the file that a rank finds at `own`. Namesakes on other disks may put it in doubt, but prove nothing.
+std::optional<FileDoubt> verdict(const std::map<Disk, Story>& stories, const Disk& own,
+                                 const Circumstances& circumstances);
 // False if the file is right whatever other ranks have done, unless one of those needs others itself.
 bool needs_other_ranks(const Story& story, uint64_t life);
 // Whether a later life needs to know that one's deeds.

@@ -89,6 +89,8 @@ constexpr Duration kTimeToEnterAChild = 60s;
 constexpr uint64_t kTicksOfAnIncarnation = uint64_t{1} << 40;
 // A save notes so many of the undeclared files that are written once, and as many inputs.
 constexpr size_t kMostNotedFiles = 8192;
+// A save looks for the first snapshot of so many forms of name.
+constexpr size_t kMostFormsOfNames = 64;
 // A file whose date is too recent to show a later change is noted by its digest, up to this length.
 constexpr uint64_t kLongestDigestedFile = 16 * kMiB;
 // A file that a server has dated so long ago will not get that date again.

@@ -15,9 +15,9 @@ constexpr uint64_t kRecordBytes = 8;
 }  // namespace
 
 std::string Program::text() const {
-  constexpr std::array kNames{"whole", "overwrite", "append", "place", "bump", "read", "remove", "rename"};
+  constexpr std::array kNames{"whole", "overwrite", "append", "place", "bump", "read", "remove", "rename", "link", "move folder"};
   std::string text =
-      fmt::format("older file {}, coarse dates {}, short steps {}:", has_older_file, has_coarse_dates, has_short_steps);
+      fmt::format("older file {}, coarse dates {}, short steps {}, hosts {}:", has_older_file, has_coarse_dates, has_short_steps, static_cast<int>(hosts));
   for (size_t at = 0; at <= operations.size(); ++at) {
     for (const Loop& loop : loops)
       text += std::string(loop.begin == at ? " LOOP" : "") + (loop.save == at ? " SAVE" : "");
@@ -28,34 +28,37 @@ std::string Program::text() const {
   return text;
 }
 
-Disk::Disk(const Program& program) : is_coarse_(program.has_coarse_dates) {
+Folder::Folder(const Program& program, uint64_t first_inode) : is_coarse_(program.has_coarse_dates), first_inode_(first_inode) {
   if (!program.has_older_file) return;
   files[0].records = {77};
   touch(files[0]);
 }
 
-// At worst, coarse dates never change, and a new file gets the old one's inode.
-void Disk::touch(File& file) {
+// At worst, coarse dates never change, and a new file gets the lowest free inode.
+void Folder::touch(File& file) {
+  File& other = files[&file == files.data()];
   const int64_t date = is_coarse_ ? 1'000'000'000 : ++time_;
-  file.stamp = {1, kRecordBytes * file.records.size(), date, date};
+  const uint64_t inode = file.stamp.exists() ? file.stamp.inode : first_inode_ + (other.stamp.inode == first_inode_);
+  file.stamp = {inode, kRecordBytes * file.records.size(), date, date};
+  if (other.stamp.inode == inode) other = file;
 }
 
-uint64_t Disk::digest_of(const std::string& name) {
+uint64_t Folder::digest_of(const std::string& name) {
   return digest(std::as_bytes(std::span((*this)[name].records))) | 1;
 }
 
 void Job::log(const std::string& name, How how, FileEvent event) {
   event.how = how;
-  if (how != How::kWrittenOver) event.found = disk_[name].stamp;
+  if (how != How::kWrittenOver) event.found = (*folder_)[name].stamp;
   event.tick = tick_;
-  event.time = disk_.steady_time();
+  event.time = folder_->steady_time();
   rank_->on_event(name, event);
 }
 
 // Through a tracked descriptor, which first reads if `how` says so.
 void Job::write(const std::string& name, size_t record, uint64_t value, How how) {
-  Disk::File& file = disk_[name];
-  if (!file.stamp.exists()) disk_.touch(file);
+  Folder::File& file = (*folder_)[name];
+  if (!file.stamp.exists()) folder_->touch(file);
   const Stamp found = file.stamp;
   log(name, How::kWritable, {.flags = FileEvent::kIsTracked});
   file.records.resize(std::max(file.records.size(), record + 1));
@@ -63,7 +66,7 @@ void Job::write(const std::string& name, size_t record, uint64_t value, How how)
   if (how == How::kRead) value += file.records[record];
   log(name, How::kUpdated);
   file.records[record] = value;
-  disk_.touch(file);
+  folder_->touch(file);
   const Extent extent = Extent::of(kRecordBytes * record, kRecordBytes * (record + 1));
   log(name, How::kWrittenOver, {.found = found, .extent = extent, .length = file.stamp.length});
 }
@@ -71,38 +74,48 @@ void Job::write(const std::string& name, size_t record, uint64_t value, How how)
 void Job::operate(size_t at, bool is_torn) {
   const auto [verb, number, rank] = program_->operations[at];
   const std::string name = number ? "b" : "a", other = number ? "a" : "b";
-  Disk::File& file = disk_[name];
   rank_ = &ranks_[rank];
+  folder_ = &folders_[program_->hosts == Hosts::kWithOwnDisks ? rank : 0];
+  Folder::File& file = (*folder_)[name];
   sum_ = mix(sum_, at);
   switch (verb) {
     case Verb::kWhole:
       log(name, How::kReplaced);
       file.records.assign(is_torn ? 0 : 1, sum_);
-      return disk_.touch(file);
+      return folder_->touch(file);
     case Verb::kOverwrite:
     case Verb::kPlace:
     case Verb::kBump:
       return write(name, verb == Verb::kPlace, sum_, verb == Verb::kBump ? How::kRead : How::kUpdated);
     case Verb::kAppend:
-      if (!file.stamp.exists()) disk_.touch(file);
+      if (!file.stamp.exists()) folder_->touch(file);
       log(name, How::kWritable, {.flags = FileEvent::kAppends});
       file.records.push_back(sum_);
-      return disk_.touch(file);
+      return folder_->touch(file);
     case Verb::kRead:
       log(name, How::kRead);
-      sum_ = mix(sum_, disk_.digest_of(name), file.stamp.exists());
+      sum_ = mix(sum_, folder_->digest_of(name), file.stamp.exists());
       return;
-    case Verb::kRename:
-      log(name, How::kRead);
-      [[fallthrough]];
     case Verb::kRemove:
       log(name, How::kRemoved);
-      const Disk::File old = std::exchange(file, {});
-      if (verb == Verb::kRemove) return;
-      if (!old.stamp.exists()) return disk_[other].stamp.exists() ? log(other, How::kUpdated) : void();
-      log(other, How::kReplaced);
-      disk_.touch(disk_[other] = old);
+      file = {};
+      return;
+    default:
+      return move(name, other, verb);
   }
+}
+
+void Job::move(const std::string& name, const std::string& other, Verb verb) {
+  Folder::File &file = (*folder_)[name], &target = (*folder_)[other];
+  if (verb == Verb::kMoveFolder && target.stamp.exists()) log(other, How::kRemoved);
+  if (verb == Verb::kMoveFolder) target = {};
+  if (verb == Verb::kMoveFolder && !file.stamp.exists()) return;
+  log(name, How::kRead);
+  if (verb != Verb::kLink) log(name, How::kRemoved);
+  if (!file.stamp.exists()) return target.stamp.exists() ? log(other, How::kUpdated) : void();
+  log(other, How::kReplaced);
+  target = verb == Verb::kLink ? file : std::exchange(file, {});
+  folder_->touch(target);
 }
 
 void Job::look() {
@@ -138,8 +151,8 @@ void Job::save(size_t loop, size_t at) {
 }
 
 void Job::live(Kill kill, size_t later_save) {
-  const auto& [operations, loops, has_older_file, has_coarse_dates, has_short_steps] = *program_;
-  std::array<FileHistory, 2> ranks{FileHistory(disk_, 1), FileHistory(disk_, 1)};
+  const auto& [operations, loops, has_older_file, has_coarse_dates, has_short_steps, hosts] = *program_;
+  std::array<FileHistory, 2> ranks{FileHistory(folders_[0], 1), FileHistory(folders_[hosts == Hosts::kWithOwnDisks], hosts == Hosts::kOne ? 1 : 2)};
   ranks_ = std::span(ranks).first(std::ranges::any_of(operations, &Operation::rank) ? 2 : 1);
   ++lives_;
   for (FileHistory& rank : ranks_) rank.begin_life(lives_, lives_ > 1, {});
@@ -163,18 +176,20 @@ void Job::live(Kill kill, size_t later_save) {
 }
 
 void Job::judge() {
-  std::map<std::string, Story> pooled;
-  std::set<std::string> unsure;
-  for (FileHistory& rank : ranks_)
-    rank.for_each_story([&](const std::string& name, const Story& story) {
-      if (needs_other_ranks(story, lives_)) unsure.insert(name);
-      for (const auto& [era, deeds] : story) pooled[name][era].merge(deeds);
+  FileHistory::Habits habits;
+  for (const FileHistory& rank : ranks_) std::ranges::copy(rank.habits().thinned, std::back_inserter(habits.thinned));
+  std::ranges::sort(habits.thinned);
+  std::map<std::string, std::map<Disk, Story>> pooled;
+  std::set<std::pair<std::string, Disk>> unsure;
+  for (FileHistory& rank : ranks_) {
+    const Disk disk{.local = program_->hosts == Hosts::kWithOwnDisks ? 1U + (&rank != ranks_.data()) : 0};
+    rank.for_each_story(habits, [&](const std::string& name, const Story& story) {
+      if (needs_other_ranks(story, lives_)) unsure.emplace(name, disk);
+      for (const auto& [era, deeds] : story) pooled[name][disk][era].merge(deeds);
     });
-  const bool steps_thin =
-      std::ranges::any_of(ranks_, [](const FileHistory& rank) { return rank.circumstances().steps_thin; });
-  for (const std::string& name : unsure)
-    if (const std::optional<FileDoubt> doubt = verdict(pooled[name], {lives_, true, steps_thin}))
-      doubts_[name] = *doubt;
+  }
+  for (const auto& [name, disk] : unsure)
+    if (const std::optional<FileDoubt> doubt = verdict(pooled[name], disk, {lives_, true})) doubts_[name] = *doubt;
 }
 
 }  // namespace halyard::checkpoint::model

@@ -19,8 +19,12 @@ enum class Verb : uint8_t {
   kRead,
   kRemove,
   kRename,  // to the other file's name
+  kLink,    // as by ln -f
+  kMoveFolder,  // each has a folder of its own, and the other's is cleared first. A missing file draws no event.
 };
-constexpr int kVerbs = 8;
+constexpr int kVerbs = 10;
+
+enum class Hosts : uint8_t { kOne, kSharingADisk, kWithOwnDisks };
 
 struct Operation {
   Verb verb{};
@@ -36,6 +40,7 @@ struct Program {
   std::vector<Operation> operations;
   std::vector<Loop> loops;
   bool has_older_file = false, has_coarse_dates = false, has_short_steps = false;
+  Hosts hosts{};
 
   std::string text() const;
 };
@@ -46,15 +51,16 @@ struct Kill {
   bool is_inside = false;
 };
 
-class Disk : public FileSystem {
+class Folder : public FileSystem {
  public:
   struct File {
     Stamp stamp;
     std::vector<uint64_t> records;
   };
 
-  explicit Disk(const Program& program);
+  Folder(const Program& program, uint64_t first_inode);
   File& operator[](const std::string& name) { return files[name == "b"]; }
+  // Its other name, if it has one, gets the same.
   void touch(File& file);
 
   Stamp stamp_of(const std::string& name) override { return (*this)[name].stamp; }
@@ -69,18 +75,19 @@ class Disk : public FileSystem {
 
  private:
   bool is_coarse_;
-  int64_t time_ = 0;
+  uint64_t first_inode_;
+  static inline int64_t time_ = 0;
 };
 
 class Job {
  public:
-  explicit Job(const Program& program) : program_(&program), disk_(program) {}
+  explicit Job(const Program& program) : program_(&program), folders_{Folder(program, 1), Folder(program, 100)} {}
 
   // Runs one life, which restores every save so far.
   // The last loop saves once more before the operation `later_save`.
   void live(Kill kill = {}, size_t later_save = SIZE_MAX);
 
-  const Disk& disk() const { return disk_; }
+  const std::array<Folder, 2>& folders() const { return folders_; }
   uint64_t result() const { return sum_; }
   const FileDoubts& doubts() const { return doubts_; }
 
@@ -95,11 +102,13 @@ class Job {
   void operate(size_t at, bool is_torn);
   void write(const std::string& name, size_t record, uint64_t value, FileEvent::How how);
   void log(const std::string& name, FileEvent::How how, FileEvent event = {});
+  void move(const std::string& name, const std::string& other, Verb verb);
   void look();
   void judge();
 
   const Program* program_;
-  Disk disk_;
+  std::array<Folder, 2> folders_;
+  Folder* folder_ = nullptr;  // of the rank that operates
   std::vector<Save> saves_;
   std::span<FileHistory> ranks_;
   FileHistory* rank_ = nullptr;  // that operates

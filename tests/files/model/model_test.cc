@@ -13,12 +13,14 @@ struct Bounds {
   size_t operations = 0, loops = 1;
   int files = 2, ranks = 1;
   bool kills_twice = false;
+  Hosts hosts{};
 };
 
 class Search {
  public:
   Search(Bounds bounds, Verb first) : bounds_(bounds) {
     program_.operations = {{first}};
+    program_.hosts = bounds.hosts;
     for (int choice = 0; choice < 4; ++choice) {
       program_.has_coarse_dates = (choice & 1) != 0;
       program_.has_older_file = (choice & 2) != 0;
@@ -84,10 +86,10 @@ class Search {
   void finish(Job& job, const Job& calm, Kill kill, size_t save = 0, Kill second = {}) {
     job.live();
     const auto is_same = [&](size_t file) {
-      const Disk::File &own = job.disk().files.at(file), &expected = calm.disk().files.at(file);
+      const Folder::File &own = job.folders().at(file / 2).files.at(file % 2), &expected = calm.folders().at(file / 2).files.at(file % 2);
       return own.records == expected.records && own.stamp.exists() == expected.stamp.exists();
     };
-    const bool is_right = is_same(0) && is_same(1) && job.result() == calm.result();
+    const bool is_right = std::ranges::all_of(std::array{0, 1, 2, 3}, is_same) && job.result() == calm.result();
     const bool is_named = !job.doubts().empty();
     const bool is_safe =
         std::ranges::all_of(program_.operations, [](Operation each) { return each.verb == Verb::kWhole; });
@@ -117,6 +119,8 @@ const size_t kMost = std::getenv("MODEL_OPERATIONS") ? std::stoul(std::getenv("M
 TEST_P(EveryProgram, ThatIsWrongIsNamed) { search({.operations = kMost}); }
 TEST_P(EveryProgram, WithTwoLoops) { search({.operations = kMost, .loops = 2, .files = 1}); }
 TEST_P(EveryProgram, WithTwoRanks) { search({.operations = kMost, .files = 1, .ranks = 2}); }
+TEST_P(EveryProgram, OnTwoHosts) { search({.operations = kMost, .files = 1, .ranks = 2, .hosts = Hosts::kSharingADisk}); }
+TEST_P(EveryProgram, OnTwoDisks) { search({.operations = kMost, .files = 1, .ranks = 2, .hosts = Hosts::kWithOwnDisks}); }
 TEST_P(EveryProgram, WithTwoKills) { search({.operations = kMost, .files = 1, .kills_twice = true}); }
 TEST_P(EveryProgram, WithTwoRanksAndKills) { search({.operations = 3, .files = 1, .ranks = 2, .kills_twice = true}); }
 INSTANTIATE_TEST_SUITE_P(FirstVerb, EveryProgram, testing::Range(0, kVerbs));
