@@ -123,11 +123,12 @@ inline void log_untracked_use(FileEvent::How how, int descriptor) {
     log_at_descriptor({.how = how, .device = facts.st_dev, .found = Stamp::of(facts)}, descriptor);
 }
 
-inline void log_written(int descriptor, const Tracked& own, uint64_t length) {
+inline void log_written(int descriptor, const Tracked& own, const struct stat& facts) {
   using enum FileEvent::How;
-  FileEvent event = own.event(own.is_cut && own.written.covers(length) ? kReplaced : kWrittenOver);
+  FileEvent event = own.event(own.is_cut && own.written.covers(facts.st_size) ? kReplaced : kWrittenOver);
   event.extent = own.written;
-  event.length = length;
+  event.length = facts.st_size;
+  event.made_at = nanoseconds_of(facts.st_ctim);
   event.time = own.written_at;
   if (!own.written.is_empty()) log_at_descriptor(event, descriptor);
 }
@@ -136,7 +137,7 @@ inline int for_reading(int descriptor) {
   if (!is_tracked(descriptor) || tracked_descriptors[descriptor].is_read.load(std::memory_order_relaxed))
     return descriptor;
   const bool is_logged = with_tracked(descriptor, [=](Tracked& own, const struct stat& facts) {
-    if (own.written.covers(facts.st_size)) log_written(descriptor, own, facts.st_size);
+    if (own.written.covers(facts.st_size)) log_written(descriptor, own, facts);
     log_at_descriptor({.how = FileEvent::How::kRead, .device = own.device, .found = Stamp::of(facts)}, descriptor);
     own.is_read.store(true, std::memory_order_relaxed);
     return true;
@@ -195,7 +196,7 @@ inline int for_closing(int descriptor) {
   if (!is_tracked(descriptor)) return descriptor;
   with_tracked(descriptor, [=](const Tracked& own, const struct stat& facts) {
     if (own.process != getpid()) return true;
-    log_written(descriptor, own, facts.st_size);
+    log_written(descriptor, own, facts);
     return false;
   });
   return descriptor;

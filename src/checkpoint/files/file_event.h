@@ -67,10 +67,13 @@ struct FileEvent {
     kAppends = 1,
     kIsTracked = 2,  // its reads and writes are logged too
     kIsPrivate = 4,  // it has been made under a name that nothing had, for this user alone, as by mkstemp
+    kHasLinks = 8,   // it has another name too
     // Of a move:
-    kKeepsSource = 8,
-    kMovesNoFile = 16,  // it is a folder, whose files are logged too, or the program has yet to copy it
-    kIsOnlyRead = 32,   // for now, since the two names are exchanged
+    kKeepsSource = 16,
+    kIsOnlyRead = 32,  // for now, since the two names are exchanged
+    kIsFolder = 64,    // whose files have been logged
+    kHasFailed = 128,  // between two file systems, so the program may copy it instead
+    kIsMoved = 256,    // on the read that it stands for
   };
 
   How how{};
@@ -82,6 +85,7 @@ struct FileEvent {
   int64_t time = 0;   // by this machine's steady clock, in nanoseconds
   Extent extent{};
   uint64_t length = 0;  // after those writes
+  int64_t made_at = 0;  // its ctime once it has been replaced or written over, if that is known
   Stamp source{};       // of a move
 };
 

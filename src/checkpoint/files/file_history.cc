@@ -17,6 +17,21 @@ std::string_view folder_in(std::string_view name) { return name.substr(0, name.r
 
 }  // namespace
 
+void for_each_part_of_move(const FileEvent& move, FunctionRef<void(const FileEvent&)> visit) {
+  const bool is_link = (move.flags & FileEvent::kKeepsSource) != 0;
+  FileEvent part{.how = How::kRead, .device = move.device, .found = move.source, .tick = move.tick, .time = move.time};
+  part.flags = is_link ? FileEvent::kHasLinks | FileEvent::kKeepsSource : FileEvent::kIsMoved;
+  visit(part);
+  if ((move.flags & FileEvent::kIsOnlyRead) != 0) return;
+  part.how = How::kRemoved;
+  part.flags = move.flags & FileEvent::kKeepsSource;
+  if (!is_link) visit(part);
+  part.how = How::kReplaced;
+  part.found = move.found;
+  part.made_at = move.made_at;
+  visit(part);
+}
+
 // A process that rejoins goes back over its own output too. What its set-up has made and holds open, no other will
 // make.
 void FileHistory::begin_life(uint64_t life, bool has_gone_back, WorkStart start) {
@@ -55,6 +70,7 @@ FileHistory::File& FileHistory::touch(const std::string& name, const FileEvent& 
     file.first_found = event.found;
     file.first_tick = event.tick;
     file.first_era = era_.number;
+    file.is_first_moved = (event.flags & FileEvent::kIsMoved) != 0;
     const bool may_be_input = event.found.length > 0 && (event.how == How::kRead || event.how == How::kWritable);
     if (may_be_input && !has_gone_back_ && inputs_.size() < kMostNotedFiles &&
         (!event.found.has_whole_seconds() ||
@@ -67,6 +83,7 @@ FileHistory::File& FileHistory::touch(const std::string& name, const FileEvent& 
 void FileHistory::on_event(const std::string& name, const FileEvent& event) {
   File& file = touch(name, event);
   if ((event.flags & FileEvent::kIsPrivate) != 0) file.note.marks |= WatchNote::kPrivate;
+  file.has_links |= (event.flags & FileEvent::kHasLinks) != 0;
   const bool appends = (event.flags & FileEvent::kAppends) != 0;
   if (event.how == How::kUpdated && file.writable && file.writable->is_surely_seen && file.writable->tick != 0)
     file.writable.reset();
@@ -96,10 +113,31 @@ void FileHistory::on_event(const std::string& name, const FileEvent& event) {
   }
 }
 
+// A file that it lacked may be one that a calm run has moved.
+void FileHistory::on_folder_moved(const std::string& from, const FileEvent& event) {
+  const std::vector<std::string> within(noted_.lower_bound(from + '/'), noted_.lower_bound(from + char{'/' + 1}));
+  for (const std::string& name : within) {
+    if (const File& file = files_.at(name); file.note.whole_tick >= event.tick || thinned_.contains(form_of_name(name)))
+      continue;
+    for (const How how : {How::kRead, How::kRemoved})
+      on_event(name, {.how = how, .tick = event.tick, .time = event.time});
+  }
+}
+
+void FileHistory::note_linked_write(const std::string& name, File& file, uint64_t tick) {
+  if (!file.has_links) return;
+  uint64_t& first = file.story[era_].linked_write_tick;
+  if (first == 0) first = tick;
+  warn(name, FileDoubt::kLinked);
+}
+
 void FileHistory::on_read(const std::string& name, File& file, const FileEvent& event) {
   Deeds& deeds = file.story[era_];
-  if (!deeds.first_read && event.found.length == 0) deeds.marks |= Deeds::kReadNothing;
-  if (!deeds.first_read) deeds.first_read = Sight::of(event, machine_);
+  if (!deeds.first_read && !deeds.first_whole) {
+    deeds.first_read = Sight::of(event, machine_);
+    if (event.found.length == 0) deeds.marks |= Deeds::kReadNothing;
+  }
+  if ((event.flags & FileEvent::kKeepsSource) != 0 && deeds.link_tick == 0) deeds.link_tick = event.tick;
   if (file.note.whole_tick != event.tick) file.use = File::Use::kReadBack;
   if (!has_gone_back_ || !is_in_steps(event.tick)) return;
   deeds.marks |= Deeds::kReadInSteps;
@@ -111,7 +149,11 @@ void FileHistory::on_whole(const std::string& name, File& file, const FileEvent&
   const bool removes = event.how == How::kRemoved;
   const bool is_just_after_restore = event.tick == tick_after_save_by_hand_;
   deeds.marks |= removes ? Deeds::kRemoved : Deeds::kReplaced;
-  if (!deeds.first_whole) deeds.first_whole = Sight::of(event, machine_);
+  deeds.first_whole = earlier_whole(deeds.first_whole, Sight::of(event, machine_));
+  file.has_links = (event.flags & FileEvent::kHasLinks) != 0;
+  file.note.marks &= ~uint64_t{WatchNote::kLink};
+  if ((event.flags & FileEvent::kKeepsSource) != 0) file.note.marks |= WatchNote::kLink;
+  note_linked_write(name, file, event.tick);
   if (removes && is_just_after_restore && event.found.exists() && deeds.has(Deeds::kSkipped)) cleared_.insert(name);
   const bool thins = removes && is_in_steps(event.tick) && !is_just_after_restore && file.note.tick() != 0 &&
                      file.note.tick() < event.tick && !file.note.has(WatchNote::kPrivate);
@@ -135,6 +177,7 @@ void FileHistory::on_update(const std::string& name, File& file, uint64_t tick, 
   if (!appends && goes_on)
     warn(name, file.use == File::Use::kReadBack ? FileDoubt::kCountedAgain : FileDoubt::kAddedAgain);
   if (appends) file.length_at_append = length;
+  note_linked_write(name, file, tick);
   note_change(name, file, tick);
   deeds.update_tick = std::max(deeds.update_tick, tick);
   file.note.update_tick = std::max(file.note.update_tick, tick);
@@ -149,6 +192,7 @@ void FileHistory::on_written_over(const std::string& name, File& file, const Fil
     cover.extent.add(event.extent);
     cover.length = event.length;
     cover.sight.time = event.time;
+    cover.sight.date = event.made_at;
   } else if (cover.tick == 0 || (!cover.extent.covers(cover.length) && event.extent.covers(event.length))) {
     cover = {event.tick, event.length, event.extent, Sight::of(event, machine_)};
   }
@@ -250,6 +294,9 @@ uint64_t FileHistory::marks_of_comparison(const std::string& name, const WatchNo
       (!note.has(WatchNote::kUnsettled) || (note.digest != 0 && note.digest == file_system_.digest_of(name))))
     return Deeds::kAsSaved;
   const bool is_gone = note.stamp.exists() && (!found.exists() || found.length < note.stamp.length);
+  if (note.has(WatchNote::kLink) && found.exists() &&
+      (found.length != note.stamp.length || found.written_at != note.stamp.written_at))
+    return Deeds::kUnlike | Deeds::kUpdated;  // perhaps under its other name, which has gone since
   return Deeds::kUnlike | (is_gone ? uint64_t{Deeds::kGone} : 0);
 }
 
@@ -282,7 +329,8 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
   if (note.has(WatchNote::kChangedInLoop)) file.changed_tick = tick;
   const uint64_t own_marks = file.note.marks & (WatchNote::kLeftOut | WatchNote::kOpen | WatchNote::kUnflushed);
   file.note = note;
-  file.note.marks = own_marks | (note.marks & (WatchNote::kPrivate | WatchNote::kMapped | WatchNote::kUnsettled));
+  file.note.marks =
+      own_marks | (note.marks & (WatchNote::kPrivate | WatchNote::kMapped | WatchNote::kLink | WatchNote::kUnsettled));
   file.is_restored = true;
   unsettled_.erase(name);
   if (is_of_this_job || !deeds.has(Deeds::kGone) || file_system_.stamp_of(name).exists()) return;
@@ -307,7 +355,7 @@ void FileHistory::mark_what_was_emptied(const SavedHistory& saved) {
   const Era before{era_.life, era_.number - 1};
   for (auto& [name, file] : files_) {
     const auto deeds = file.story.find(before);
-    if (deeds == file.story.end() || !deeds->second.first_whole || deeds->second.first_whole.changed_at == 0) continue;
+    if (deeds == file.story.end() || !deeds->second.first_whole || !file.first_found.exists()) continue;
     if (deeds->second.has(Deeds::kReplaced) ? before.number == 0 && !saved.files.contains(name)
                                             : !file_system_.stamp_of(name).exists())
       file.story[era_].marks |= Deeds::kEmptiedEarly;
@@ -376,7 +424,7 @@ Story FileHistory::story_of(const std::string& name, const File& file) {
   if (file.first_call == How::kRead || file.first_call == How::kWritable) {
     const Stamp& found = file.first_found;
     if (const auto input = inputs_.find(key_of_name(name));
-        input != inputs_.end() && input->second == version_of(found))
+        input != inputs_.end() && input->second == version_of(found) && !(file.is_first_moved && file.first_era == 0))
       story[{era_.life, file.first_era}].marks |= Deeds::kUntouched;
     else if (found.exists() && file_system_.is_older_than(name, found, start_))
       marks |= Deeds::kUntouched;

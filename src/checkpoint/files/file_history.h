@@ -37,6 +37,9 @@ struct HeldFile {
   bool appends = false, is_unflushed = false, is_mapped = false;
 };
 
+// The new name gets what the old one had, so that has been read. Only the new one is replaced.
+void for_each_part_of_move(const FileEvent& move, FunctionRef<void(const FileEvent&)> visit);
+
 class FileHistory {
  public:
   // `machine` stands for the steady clock that times the events.
@@ -46,6 +49,8 @@ class FileHistory {
   void begin_life(uint64_t life, bool has_gone_back, WorkStart start);
   bool has_begun() const { return era_.life != 0; }
   void on_event(const std::string& name, const FileEvent& event);
+  // After the events of the files that it had.
+  void on_folder_moved(const std::string& from, const FileEvent& event);
   // Takes in what no event tells. All events so far must have been given.
   void look(std::span<const HeldFile> held, uint64_t tick);
   void leave_out(const std::string& name);
@@ -71,6 +76,7 @@ class FileHistory {
   Habits habits() const { return {!finds_all_noted_, {thinned_.begin(), thinned_.end()}}; }
   void for_each_story(const Habits& of_all_ranks, FunctionRef<void(const std::string& name, Story story)> visit);
   std::optional<Stamp> first_stamp_of(const std::string& name) const;
+  bool knows_of(const std::string& name) const { return noted_.contains(name); }
   bool was_emptied(const std::string& name) const;  // in this life
   // For an event that is yet to be given.
   bool removes_anothers(const std::string& name, const FileEvent& event) const;
@@ -104,7 +110,7 @@ class FileHistory {
     uint64_t first_tick = 0, first_era = 0, changed_tick = 0;
     uint64_t length_at_append = 0;
     enum class Use : uint8_t { kPlain, kReadBack, kThinned } use = Use::kPlain;
-    bool is_restored = false;
+    bool is_restored = false, is_first_moved = false, has_links = false;
   };
 
   File& touch(const std::string& name, const FileEvent& event);
@@ -112,6 +118,7 @@ class FileHistory {
   void on_whole(const std::string& name, File& file, const FileEvent& event);
   void on_update(const std::string& name, File& file, uint64_t tick, bool appends, uint64_t length);
   void on_written_over(const std::string& name, File& file, const FileEvent& event);
+  void note_linked_write(const std::string& name, File& file, uint64_t tick);
   void note_change(const std::string& name, File& file, uint64_t tick);
   void settle_writable(const std::string& name, File& file, const Stamp& found, uint64_t tick);
   void refresh(const std::string& name, File& file);

@@ -94,6 +94,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kWasPrivate:
       return "was written under a temporary name, and so lacks what the saved steps wrote under another; give it the "
              "same name at each start, and open a growing file with halyard_file_open";
+    case kLinked:
+      return "has been written while it had another name, whose bytes may thus be another step's; remove it before you "
+             "write it anew";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }

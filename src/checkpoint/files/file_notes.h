@@ -73,6 +73,7 @@ enum class FileDoubt : uint32_t {
   kBehindFilter,
   kLineAgain,
   kWasPrivate,
+  kLinked,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);

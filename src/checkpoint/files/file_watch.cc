@@ -72,9 +72,9 @@ void FileWatch::on_event(FileEvent event, const std::string& path) {
   if (event.how == kMapped) mapped_.insert(path);
 }
 
-// The new name gets what the old one had, so that has been read. A private file is the program's own memory only as
+// A private file is the program's own memory only as
 // long as it stays private.
-void FileWatch::on_move(FileEvent event, const std::string& from, const std::string& to) {
+void FileWatch::on_move(const FileEvent& event, const std::string& from, const std::string& to) {
   using enum FileEvent::How;
   const std::string old_name = name_of_resolved_file(from), new_name = name_of_resolved_file(to);
   std::optional<uint64_t> made =
@@ -84,15 +84,9 @@ void FileWatch::on_move(FileEvent event, const std::string& from, const std::str
   else if (made && *made < event.tick && history_.has_lost_a_private_file() && !is_no_output(to) &&
            !is_declared_(new_name))
     doubts_.add(new_name, FileDoubt::kWasPrivate);
-  const uint16_t flags = std::exchange(event.flags, 0);
-  if ((flags & FileEvent::kMovesNoFile) != 0) return;
-  const auto log = [&](FileEvent::How how, const Stamp& found, const std::string& path) {
-    on_event({.how = how, .device = event.device, .found = found, .tick = event.tick, .time = event.time}, path);
-  };
-  log(kRead, event.source, from);
-  if ((flags & FileEvent::kIsOnlyRead) != 0) return;
-  if ((flags & FileEvent::kKeepsSource) == 0) log(kRemoved, event.source, from);
-  log(kReplaced, event.found, to);
+  if ((event.flags & FileEvent::kIsFolder) != 0) history_.on_folder_moved(old_name, event);
+  if ((event.flags & (FileEvent::kIsFolder | FileEvent::kHasFailed)) != 0) return;
+  for_each_part_of_move(event, [&](const FileEvent& part) { on_event(part, part.how == kReplaced ? to : from); });
 }
 
 bool FileWatch::is_private(const std::string& name) const {

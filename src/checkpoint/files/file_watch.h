@@ -51,7 +51,7 @@ class FileWatch {
 
   void on_event(FileEvent event, const std::string& path);
   void on_start(const FileEvent& event, const std::string& program);
-  void on_move(FileEvent event, const std::string& from, const std::string& to);
+  void on_move(const FileEvent& event, const std::string& from, const std::string& to);
   bool is_private(const std::string& name) const;
   void add_mapped_files(std::vector<HeldFile>& held);
   void find_unwatched_children();

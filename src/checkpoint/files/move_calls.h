@@ -57,6 +57,7 @@ class Move {
 
   // A file with no name of its own, as from O_TMPFILE, is linked through a descriptor.
   int linked(int result) const {
+    if (result != 0 && errno == ENOENT && source_.found.kind == 0) source_.log(FileEvent::How::kRead);
     if (result != 0 || source_.found.kind == S_IFREG) return log(result, FileEvent::kKeepsSource);
     if (Named::of(target_.at, target_.name, AT_SYMLINK_NOFOLLOW).kind == S_IFREG)
       target_.log(FileEvent::How::kReplaced);
@@ -77,9 +78,10 @@ class Move {
     const int error = result == 0 ? 0 : errno;
     if (error == EEXIST || (error == ENOENT && source_.found.kind == 0))
       target_.found.log_as_made_before(target_.at, target_.name);
-    if (error == EXDEV || (error == 0 && source_.found.kind == S_IFDIR))
-      log_move(source_, target_, FileEvent::kMovesNoFile, [](auto add) { add("", Named()); });
     if (error == 0) log_files(source_, target_, flags);
+    if (error == EXDEV || (error == 0 && source_.found.kind == S_IFDIR))
+      log_move(source_, target_, error == 0 ? FileEvent::kIsFolder : FileEvent::kHasFailed,
+               [](auto add) { add("", Named()); });
     return result;
   }
 
@@ -91,10 +93,10 @@ class Move {
   }
 
   static void log_files(const Place& from, const Place& to, uint16_t flags) {
-    if (from.found.kind == S_IFREG) log_move(from, to, flags, [&](auto add) { add("", from.found); });
-    if (from.found.kind != S_IFDIR) return;
-    log_move(from, to, flags,
-             [&](auto add) { walk_files(to.at, to.name, static_cast<char*>(alloca(PATH_MAX)), 0, add); });
+    if (from.found.kind == S_IFREG) log_move(from, to, flags, [&](auto add) { add("", Named::of(to.at, to.name, 0)); });
+    if (from.found.kind == S_IFDIR)
+      log_move(from, to, flags,
+               [&](auto add) { walk_files(to.at, to.name, static_cast<char*>(alloca(PATH_MAX)), 0, add); });
   }
 
   static void log_move(const Place& from, const Place& to, uint16_t flags, auto for_each_file) {
@@ -105,7 +107,8 @@ class Move {
         for_each_file([&](std::string_view below, const Named& file) {
           FileEvent event{
               .how = FileEvent::How::kMoved, .flags = flags, .device = file.device, .found = to.found.stamp};
-          event.source = file.stamp;
+          event.made_at = file.stamp.changed_at;
+          event.source = below.empty() ? from.found.stamp : file.stamp;
           open_log->add(event, {old_path, below, {"", 1}, new_path, below});
         });
       });

@@ -2,6 +2,8 @@
 // this.
 #pragma once
 
+#include <utility>
+
 #include "checkpoint/files/descriptor_calls.h"
 
 // Each row has the result, the name, the parameters, and an expression that makes the `real` call and logs it.
@@ -99,7 +101,7 @@ class Opening {
     const bool is_new = (flags_ & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL), appends = (flags_ & O_APPEND) != 0;
     if (is_new || (flags_ & O_TRUNC) != 0) {
       event.how = kReplaced;
-      event.found = emptied_;
+      event.made_at = std::exchange(event.found, emptied_).changed_at;
       if (is_new && (mode_ & ACCESSPERMS) == (S_IRUSR | S_IWUSR)) event.flags = FileEvent::kIsPrivate;
     } else if (access != O_RDONLY) {
       const bool is_tracked = can_track && !appends && begin_to_track(descriptor, facts, access == O_RDWR);
@@ -107,6 +109,7 @@ class Opening {
       event.how = kWritable;
       event.flags = appends ? FileEvent::kAppends : is_tracked ? FileEvent::kIsTracked : 0;
     }
+    if (facts.st_nlink > 1) event.flags |= FileEvent::kHasLinks;
     log_at_descriptor(event, descriptor);
   }
 
@@ -124,8 +127,9 @@ int cutting(int descriptor, off_t length, auto cut) {
       open_log && facts_of_descriptor(descriptor, &facts) && S_ISREG(facts.st_mode) && facts.st_nlink > 0;
   if (const int result = cut(); result != 0 || !is_named) return result;
   const KeptErrno kept;
-  log_at_descriptor({.how = length == 0 ? kReplaced : kUpdated, .device = facts.st_dev, .found = Stamp::of(facts)},
-                    descriptor);
+  FileEvent event{.how = length == 0 ? kReplaced : kUpdated, .device = facts.st_dev, .found = Stamp::of(facts)};
+  if (facts.st_nlink > 1) event.flags = FileEvent::kHasLinks;
+  log_at_descriptor(event, descriptor);
   if (is_tracked(descriptor))
     with_tracked(descriptor, [](Tracked& own, const struct stat&) { return own.is_cut = true; });
   return 0;

@@ -53,7 +53,7 @@ struct OpenLog {
   bool is_repeat(const FileEvent& event, Pieces path) {
     using enum FileEvent::How;
     if (event.how == kWrittenOver || event.how == kStarting || event.how == kStarted) return false;
-    uint64_t key = event.tick << 16 | static_cast<uint64_t>(event.how) << 8 | event.flags;
+    uint64_t key = event.tick << 20 | static_cast<uint64_t>(event.how) << 16 | event.flags;
     for (const std::string_view piece : path)
       for (const unsigned char letter : piece) {
         key = (key ^ letter) * 0x9e3779b97f4a7c15;

@@ -19,6 +19,7 @@ struct WatchNote {
     kLeftOut = 16,    // it is declared, or is shared memory
     kUnsettled = 32,  // a later change might leave the same stamp, so only `digest` tells, if there is one
     kMapped = 64,
+    kLink = 128,  // it was made as one
   };
 
   uint64_t marks = 0;

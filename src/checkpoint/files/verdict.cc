@@ -2,23 +2,29 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "base/digest.h"
 
 namespace halyard::checkpoint {
 namespace {
 
-// Two machines' calls are ordered only by the versions that they have found.
-const Sight& earlier_sight(const Sight& one, const Sight& other) {
+constexpr uint64_t kSeveralMachines = 2;  // no one machine has an even number
+constexpr int64_t kNoDate = INT64_MAX;
+
+// Two machines' calls are ordered only by the file's dates.
+Sight earlier_read(const Sight& one, const Sight& other) {
   if (!one || !other) return one ? one : other;
-  if (one.machine == other.machine) return one.time <= other.time ? one : other;
-  return std::pair(one.changed_at, one.machine) <= std::pair(other.changed_at, other.machine) ? one : other;
+  Sight earlier = std::pair(one.date, one.version) <= std::pair(other.date, other.version) ? one : other;
+  earlier.time = std::min(one.time, other.time);
+  if (one.machine != other.machine) earlier.machine = kSeveralMachines;
+  return earlier;
 }
 
 bool follows(const Sight& read, const Sight& whole) {
   if (!whole) return false;
-  if (read.machine == whole.machine) return read.time >= whole.time;
-  return read.version != whole.version && (read.changed_at >= whole.changed_at || read.changed_at == 0);
+  if (read.machine == whole.machine && read.machine != kSeveralMachines) return read.time > whole.time;
+  return read.version != whole.version && read.date >= whole.date;
 }
 
 // One life's story, era by era.
@@ -92,7 +98,7 @@ class Life {
     const bool is_covered = trusts_notes_ && !has(Deeds::kOpenedToAppend) &&
                             deeds.cover.extent.covers(std::max(deeds.cover.length, saved_length_));
     is_written_over |= is_covered;
-    const Sight whole = earlier_sight(deeds.first_whole, is_covered ? deeds.cover.sight : Sight());
+    const Sight whole = earlier_whole(deeds.first_whole, is_covered ? deeds.cover.sight : Sight());
     has_unproven_read |= deeds.first_read && !is_right && !follows(deeds.first_read, whole);
     // A calm run would not have opened it here, if the program opens it at its first use. And a descriptor that was
     // open at the save had a place, which the new one may lack.
@@ -101,6 +107,9 @@ class Life {
       doubt = doubt.value_or(FileDoubt::kFilledAnew);
     if (is_built && was_open_ && deeds.has(Deeds::kUpdated))
       doubt = doubt.value_or(was_emptied_before_a_skip ? how_it_has_lost_output() : FileDoubt::kAddedAgain);
+    // A write changes its other names too, unless they are only what the lost step had gone on to give it.
+    if (deeds.linked_write_tick != 0 && deeds.linked_write_tick != deeds.link_tick)
+      doubt = doubt.value_or(FileDoubt::kLinked);
     is_emptied_ |= deeds.has(Deeds::kReplaced | Deeds::kRemoved);
     if (!whole) return;
     is_right = true;
@@ -163,20 +172,37 @@ std::optional<FileDoubt> verdict_of_one_file(const Story& story, const Circumsta
 
 uint64_t version_of(const Stamp& stamp) { return digest(bytes_of(stamp)); }
 
+Sight Sight::of(const FileEvent& event, uint64_t machine) {
+  const bool is_dated = event.how == FileEvent::How::kRead || event.found.exists();
+  const int64_t date = event.made_at != 0 ? event.made_at : is_dated ? event.found.changed_at : kNoDate;
+  return {machine, event.time, version_of(event.found), date};
+}
+
+Sight earlier_whole(const Sight& one, const Sight& other) {
+  if (!one || !other) return one ? one : other;
+  const auto order = [](const Sight& each) { return std::tuple(each.date, each.machine, each.time); };
+  Sight earlier = order(one) <= order(other) ? one : other;
+  if (one.machine == other.machine) earlier.time = std::min(one.time, other.time);
+  return earlier;
+}
+
 void Deeds::merge(const Deeds& other) {
   marks |= other.marks;
-  first_read = earlier_sight(first_read, other.first_read);
-  first_whole = earlier_sight(first_whole, other.first_whole);
+  first_read = earlier_read(first_read, other.first_read);
+  first_whole = earlier_whole(first_whole, other.first_whole);
   for (const auto word : {&Deeds::whole_tick, &Deeds::update_tick, &Deeds::saved_whole_tick, &Deeds::saved_update_tick,
                           &Deeds::saved_length, &Deeds::as_saved_tick})
     this->*word = std::max(this->*word, other.*word);
+  for (const auto first : {&Deeds::linked_write_tick, &Deeds::link_tick})
+    if (this->*first == 0 || (other.*first != 0 && other.*first < this->*first)) this->*first = other.*first;
   if (other.cover.tick == 0 || (cover.tick != 0 && cover.tick < other.cover.tick)) return;
   if (cover.tick != other.cover.tick) return void(cover = other.cover);
   cover.length = std::max(cover.length, other.cover.length);
   cover.extent.add(other.cover.extent);
-  const bool is_one_machine = cover.sight.machine == other.cover.sight.machine;
-  if (!is_one_machine) cover.sight = earlier_sight(cover.sight, other.cover.sight);
-  if (is_one_machine && cover.sight.time < other.cover.sight.time) cover.sight.time = other.cover.sight.time;
+  if (cover.sight.machine != other.cover.sight.machine) cover.sight.machine = kSeveralMachines;
+  cover.sight.time = std::max(cover.sight.time, other.cover.sight.time);
+  if (cover.sight.date > other.cover.sight.date) cover.sight.version = other.cover.sight.version;
+  cover.sight.date = std::max(cover.sight.date, other.cover.sight.date);
 }
 
 // A host may export its disk to the others.

@@ -21,13 +21,14 @@ struct Sight {
   uint64_t machine = 0;  // or 0 if there has been none
   int64_t time = 0;      // by that machine's steady clock
   uint64_t version = 0;
-  int64_t changed_at = 0;
+  // By the file's own dates: that of what a read has found, or the earliest of what may follow a replacement.
+  int64_t date = 0;
 
-  static Sight of(const FileEvent& event, uint64_t machine) {
-    return {machine, event.time, version_of(event.found), event.found.changed_at};
-  }
+  static Sight of(const FileEvent& event, uint64_t machine);
   explicit operator bool() const { return machine != 0; }
 };
+// Of two calls that have replaced or removed a file, the one that proves more.
+Sight earlier_whole(const Sight& one, const Sight& other);
 
 // What some ranks have done to one file in one era. A tick is the latest of its kind, or 0.
 struct Deeds {
@@ -45,19 +46,19 @@ struct Deeds {
     kGone = 1 << 8,  // or shorter
     kElsewhere = 1 << 9,
     kPrivate = 1 << 10,       // its name is that life's own
-    kEmptiedEarly = 1 << 21,  // before the skip, which may have passed steps that wrote it and had no room for a note
+    kEmptiedEarly = 1 << 11,  // before the skip, which may have passed steps that wrote it and had no room for a note
     // What the calls have done:
-    kReplaced = 1 << 11,
-    kRemoved = 1 << 12,
-    kUpdated = 1 << 13,
-    kAppended = 1 << 14,
-    kCleared = 1 << 15,  // removed just after the restore of a save by hand, which may be before that save's point
-    kOpenedToAppend = 1 << 16,
-    kReadInSteps = 1 << 17,
-    kReadNothing = 1 << 18,  // a first read has found it missing or empty
+    kReplaced = 1 << 12,
+    kRemoved = 1 << 13,
+    kUpdated = 1 << 14,
+    kAppended = 1 << 15,
+    kCleared = 1 << 16,  // removed just after the restore of a save by hand, which may be before that save's point
+    kOpenedToAppend = 1 << 17,
+    kReadInSteps = 1 << 18,
+    kReadNothing = 1 << 19,  // the first read has found it missing or empty
     // What the whole job knows:
-    kExempt = 1 << 19,   // it is declared or ignored
-    kThinned = 1 << 20,  // steps remove earlier steps' files with such names, so lost ones may have removed it
+    kExempt = 1 << 20,   // it is declared or ignored
+    kThinned = 1 << 21,  // steps remove earlier steps' files with such names, so lost ones may have removed it
   };
   static constexpr uint64_t kOfReaders =
       kUntouched | kFoundMissing | kFoundEmpty | kReadInSteps | kReadNothing | kThinned;
@@ -71,11 +72,13 @@ struct Deeds {
   };
 
   uint64_t marks = 0;
-  Sight first_read{}, first_whole{};  // the latter has replaced or removed it
+  Sight first_read{}, first_whole{};  // the latter has replaced or removed it. A rank's later reads are left out.
   uint64_t whole_tick = 0, update_tick = 0;
   Cover cover{};
   uint64_t saved_whole_tick = 0, saved_update_tick = 0, saved_length = 0;
   uint64_t as_saved_tick = 0;  // of the last change that a rank knew of, whose note the file fits
+  // The first at which it was written while it had another name, and at which it was given one.
+  uint64_t linked_write_tick = 0, link_tick = 0;
 
   bool has(uint64_t any) const { return (marks & any) != 0; }
   // Adds another rank's.

@@ -11,13 +11,15 @@ namespace {
 
 using How = FileEvent::How;
 constexpr uint64_t kRecordBytes = 8;
+constexpr int64_t kCoarseDate = 1'000'000'000;
 
 }  // namespace
 
 std::string Program::text() const {
-  constexpr std::array kNames{"whole", "overwrite", "append", "place", "bump", "read", "remove", "rename", "link", "move folder"};
-  std::string text =
-      fmt::format("older file {}, coarse dates {}, short steps {}, hosts {}:", has_older_file, has_coarse_dates, has_short_steps, static_cast<int>(hosts));
+  constexpr std::array kNames{"whole", "overwrite", "append", "place",       "bump",
+                              "read",  "remove",    "rename", "move folder", "link"};
+  std::string text = fmt::format("older file {}, coarse dates {}, short steps {}, hosts {}:", has_older_file,
+                                 has_coarse_dates, has_short_steps, static_cast<int>(hosts));
   for (size_t at = 0; at <= operations.size(); ++at) {
     for (const Loop& loop : loops)
       text += std::string(loop.begin == at ? " LOOP" : "") + (loop.save == at ? " SAVE" : "");
@@ -28,7 +30,8 @@ std::string Program::text() const {
   return text;
 }
 
-Folder::Folder(const Program& program, uint64_t first_inode) : is_coarse_(program.has_coarse_dates), first_inode_(first_inode) {
+Folder::Folder(const Program& program, uint64_t first_inode)
+    : is_coarse_(program.has_coarse_dates), first_inode_(first_inode) {
   if (!program.has_older_file) return;
   files[0].records = {77};
   touch(files[0]);
@@ -37,7 +40,7 @@ Folder::Folder(const Program& program, uint64_t first_inode) : is_coarse_(progra
 // At worst, coarse dates never change, and a new file gets the lowest free inode.
 void Folder::touch(File& file) {
   File& other = files[&file == files.data()];
-  const int64_t date = is_coarse_ ? 1'000'000'000 : ++time_;
+  const int64_t date = is_coarse_ ? kCoarseDate : ++time_;
   const uint64_t inode = file.stamp.exists() ? file.stamp.inode : first_inode_ + (other.stamp.inode == first_inode_);
   file.stamp = {inode, kRecordBytes * file.records.size(), date, date};
   if (other.stamp.inode == inode) other = file;
@@ -50,6 +53,8 @@ uint64_t Folder::digest_of(const std::string& name) {
 void Job::log(const std::string& name, How how, FileEvent event) {
   event.how = how;
   if (how != How::kWrittenOver) event.found = (*folder_)[name].stamp;
+  if (how != How::kRemoved && event.found.exists() && folder_->files[0].stamp.inode == folder_->files[1].stamp.inode)
+    event.flags |= FileEvent::kHasLinks;
   event.tick = tick_;
   event.time = folder_->steady_time();
   rank_->on_event(name, event);
@@ -68,19 +73,20 @@ void Job::write(const std::string& name, size_t record, uint64_t value, How how)
   file.records[record] = value;
   folder_->touch(file);
   const Extent extent = Extent::of(kRecordBytes * record, kRecordBytes * (record + 1));
-  log(name, How::kWrittenOver, {.found = found, .extent = extent, .length = file.stamp.length});
+  log(name, How::kWrittenOver,
+      {.found = found, .extent = extent, .length = file.stamp.length, .made_at = file.stamp.changed_at});
 }
 
 void Job::operate(size_t at, bool is_torn) {
   const auto [verb, number, rank] = program_->operations[at];
-  const std::string name = number ? "b" : "a", other = number ? "a" : "b";
+  const std::string name = number ? "b/file" : "a/file", other = number ? "a/file" : "b/file";
   rank_ = &ranks_[rank];
   folder_ = &folders_[program_->hosts == Hosts::kWithOwnDisks ? rank : 0];
   Folder::File& file = (*folder_)[name];
   sum_ = mix(sum_, at);
   switch (verb) {
     case Verb::kWhole:
-      log(name, How::kReplaced);
+      log(name, How::kReplaced, {.made_at = program_->has_coarse_dates ? kCoarseDate : folder_->steady_time()});
       file.records.assign(is_torn ? 0 : 1, sum_);
       return folder_->touch(file);
     case Verb::kOverwrite:
@@ -101,21 +107,32 @@ void Job::operate(size_t at, bool is_torn) {
       file = {};
       return;
     default:
-      return move(name, other, verb);
+      return move(name, other, at);
   }
 }
 
-void Job::move(const std::string& name, const std::string& other, Verb verb) {
+void Job::move(const std::string& name, const std::string& other, size_t at) {
+  const Verb verb = program_->operations[at].verb;
   Folder::File &file = (*folder_)[name], &target = (*folder_)[other];
-  if (verb == Verb::kMoveFolder && target.stamp.exists()) log(other, How::kRemoved);
+  if (verb == Verb::kMoveFolder) log(other, How::kRemoved);
   if (verb == Verb::kMoveFolder) target = {};
-  if (verb == Verb::kMoveFolder && !file.stamp.exists()) return;
-  log(name, How::kRead);
-  if (verb != Verb::kLink) log(name, How::kRemoved);
-  if (!file.stamp.exists()) return target.stamp.exists() ? log(other, How::kUpdated) : void();
-  log(other, How::kReplaced);
-  target = verb == Verb::kLink ? file : std::exchange(file, {});
-  folder_->touch(target);
+  FileEvent event{.found = target.stamp, .tick = tick_, .time = folder_->steady_time(), .source = file.stamp};
+  if (file.stamp.exists()) {
+    moved_ |= 1U << at;
+    target = verb == Verb::kLink ? file : std::exchange(file, {});
+    folder_->touch(target);
+    event.flags = verb == Verb::kLink ? FileEvent::kKeepsSource : 0;
+    event.made_at = target.stamp.changed_at;
+    for_each_part_of_move(
+        event, [&](const FileEvent& part) { rank_->on_event(part.how == How::kReplaced ? other : name, part); });
+  } else if (verb == Verb::kMoveFolder) {
+    if (!rank_->knows_of(name)) unknown_and_missing_ |= 1U << at;
+  } else {
+    log(name, How::kRead);
+    if (verb == Verb::kRename) log(name, How::kRemoved);
+    if (target.stamp.exists()) log(other, How::kUpdated);
+  }
+  if (verb == Verb::kMoveFolder) rank_->on_folder_moved(name.substr(0, 1), event);
 }
 
 void Job::look() {
@@ -152,7 +169,8 @@ void Job::save(size_t loop, size_t at) {
 
 void Job::live(Kill kill, size_t later_save) {
   const auto& [operations, loops, has_older_file, has_coarse_dates, has_short_steps, hosts] = *program_;
-  std::array<FileHistory, 2> ranks{FileHistory(folders_[0], 1), FileHistory(folders_[hosts == Hosts::kWithOwnDisks], hosts == Hosts::kOne ? 1 : 2)};
+  std::array<FileHistory, 2> ranks{FileHistory(folders_[0], 1),
+                                   FileHistory(folders_[hosts == Hosts::kWithOwnDisks], hosts == Hosts::kOne ? 1 : 3)};
   ranks_ = std::span(ranks).first(std::ranges::any_of(operations, &Operation::rank) ? 2 : 1);
   ++lives_;
   for (FileHistory& rank : ranks_) rank.begin_life(lives_, lives_ > 1, {});

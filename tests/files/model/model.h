@@ -18,9 +18,9 @@ enum class Verb : uint8_t {
   kBump,   // adds to the first record
   kRead,
   kRemove,
-  kRename,  // to the other file's name
-  kLink,    // as by ln -f
-  kMoveFolder,  // each has a folder of its own, and the other's is cleared first. A missing file draws no event.
+  kRename,      // to the other file's name
+  kMoveFolder,  // each has a folder of its own, and the other's is cleared first
+  kLink,        // as by ln -f
 };
 constexpr int kVerbs = 10;
 
@@ -59,7 +59,7 @@ class Folder : public FileSystem {
   };
 
   Folder(const Program& program, uint64_t first_inode);
-  File& operator[](const std::string& name) { return files[name == "b"]; }
+  File& operator[](const std::string& name) { return files[name == "b/file"]; }
   // Its other name, if it has one, gets the same.
   void touch(File& file);
 
@@ -88,6 +88,8 @@ class Job {
   void live(Kill kill = {}, size_t later_save = SIZE_MAX);
 
   const std::array<Folder, 2>& folders() const { return folders_; }
+  // Whether a folder's move has missed a file that a calm run moves, and that the rank has never heard of.
+  bool has_missed_a_file(const Job& calm) const { return (unknown_and_missing_ & calm.moved_) != 0; }
   uint64_t result() const { return sum_; }
   const FileDoubts& doubts() const { return doubts_; }
 
@@ -102,7 +104,7 @@ class Job {
   void operate(size_t at, bool is_torn);
   void write(const std::string& name, size_t record, uint64_t value, FileEvent::How how);
   void log(const std::string& name, FileEvent::How how, FileEvent event = {});
-  void move(const std::string& name, const std::string& other, Verb verb);
+  void move(const std::string& name, const std::string& other, size_t at);
   void look();
   void judge();
 
@@ -113,6 +115,7 @@ class Job {
   std::span<FileHistory> ranks_;
   FileHistory* rank_ = nullptr;  // that operates
   uint64_t lives_ = 0, tick_ = 0, sum_ = 0;
+  uint64_t moved_ = 0, unknown_and_missing_ = 0;  // a bit for each operation
   std::array<size_t, 2> saved_at_{};
   FileDoubts doubts_;
 };

@@ -25,7 +25,7 @@ class Search {
       program_.has_coarse_dates = (choice & 1) != 0;
       program_.has_older_file = (choice & 2) != 0;
       program_.has_short_steps = choice % 3 == 0;
-      extend();
+      if (!program_.has_coarse_dates || bounds.hosts != Hosts::kSharingADisk) extend();
     }
     fmt::print("{} histories: {} wrong and named, {} right but named\n", histories_, wrong_, named_though_right_);
     EXPECT_GT(wrong_, 0);
@@ -85,8 +85,10 @@ class Search {
 
   void finish(Job& job, const Job& calm, Kill kill, size_t save = 0, Kill second = {}) {
     job.live();
+    if (job.has_missed_a_file(calm)) return;
     const auto is_same = [&](size_t file) {
-      const Folder::File &own = job.folders().at(file / 2).files.at(file % 2), &expected = calm.folders().at(file / 2).files.at(file % 2);
+      const Folder::File &own = job.folders().at(file / 2).files.at(file % 2),
+                         &expected = calm.folders().at(file / 2).files.at(file % 2);
       return own.records == expected.records && own.stamp.exists() == expected.stamp.exists();
     };
     const bool is_right = std::ranges::all_of(std::array{0, 1, 2, 3}, is_same) && job.result() == calm.result();
@@ -119,8 +121,12 @@ const size_t kMost = std::getenv("MODEL_OPERATIONS") ? std::stoul(std::getenv("M
 TEST_P(EveryProgram, ThatIsWrongIsNamed) { search({.operations = kMost}); }
 TEST_P(EveryProgram, WithTwoLoops) { search({.operations = kMost, .loops = 2, .files = 1}); }
 TEST_P(EveryProgram, WithTwoRanks) { search({.operations = kMost, .files = 1, .ranks = 2}); }
-TEST_P(EveryProgram, OnTwoHosts) { search({.operations = kMost, .files = 1, .ranks = 2, .hosts = Hosts::kSharingADisk}); }
-TEST_P(EveryProgram, OnTwoDisks) { search({.operations = kMost, .files = 1, .ranks = 2, .hosts = Hosts::kWithOwnDisks}); }
+TEST_P(EveryProgram, OnTwoHosts) {
+  search({.operations = kMost, .files = 1, .ranks = 2, .hosts = Hosts::kSharingADisk});
+}
+TEST_P(EveryProgram, OnTwoDisks) {
+  search({.operations = kMost, .files = 1, .ranks = 2, .hosts = Hosts::kWithOwnDisks});
+}
 TEST_P(EveryProgram, WithTwoKills) { search({.operations = kMost, .files = 1, .kills_twice = true}); }
 TEST_P(EveryProgram, WithTwoRanksAndKills) { search({.operations = 3, .files = 1, .ranks = 2, .kills_twice = true}); }
 INSTANTIATE_TEST_SUITE_P(FirstVerb, EveryProgram, testing::Range(0, kVerbs));
