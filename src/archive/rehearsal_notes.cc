@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -92,6 +93,22 @@ std::optional<uint64_t> RehearsalFolder::last_step(uint64_t object) const {
   std::ifstream stream(place_of("last-steps", object));
   std::string word;
   return stream >> word ? std::optional<uint64_t>(parse_integer(word, 0, UINT64_MAX)) : std::nullopt;
+}
+
+void RehearsalFolder::set_changed_files(const ChangedFiles& of_this_process) const {
+  std::ofstream stream = create_with_folders(place_of("files", getpid()));
+  for (const auto& [path, length] : of_this_process) stream << std::quoted(path) << ' ' << length << '\n';
+}
+
+ChangedFiles RehearsalFolder::changed_files() const {
+  ChangedFiles files;
+  for (const uint64_t process : numbers_in(path_ / "files")) {
+    std::ifstream stream(place_of("files", process));
+    std::string path;
+    for (uint64_t length = 0; stream >> std::quoted(path) >> length;)
+      if (const auto [known, is_new] = files.emplace(path, length); length < known->second) known->second = length;
+  }
+  return files;
 }
 
 NoteWriter RehearsalFolder::begin_notes(uint64_t object, Rank rank, const Notes& heading) const {

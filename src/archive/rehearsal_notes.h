@@ -3,11 +3,13 @@
 //   stops/OBJECT                       where the launcher wants the object to be stopped, until that has happened
 //   last-steps/OBJECT                  the step from which a restarted rank's output is a result
 //   notes/OBJECT/RANK/INCARNATION      what the rank's state was at each step
+//   files/PROCESS                      the files that it has changed
 //   checkpoints/                       takes the place of every directory that the user has named for them
 #pragma once
 
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -70,6 +72,8 @@ class NoteWriter {
   Fd rows_;
 };
 
+using ChangedFiles = std::map<std::string, uint64_t>;  // by its path, the length with which each was found
+
 class RehearsalFolder {
  public:
   explicit RehearsalFolder(std::filesystem::path path) : path_(std::move(path)) {}
@@ -82,6 +86,9 @@ class RehearsalFolder {
   void remove_stop(uint64_t object) const { std::filesystem::remove(place_of("stops", object)); }
   void set_last_step(uint64_t object, uint64_t step) const;
   std::optional<uint64_t> last_step(uint64_t object) const;
+
+  void set_changed_files(const ChangedFiles& of_this_process) const;
+  ChangedFiles changed_files() const;
 
   NoteWriter begin_notes(uint64_t object, Rank rank, const Notes& heading) const;
   // These three give what has been noted, in rising order of object, rank and incarnation.

@@ -1,7 +1,9 @@
 """Output files of programs in C, C++ and Fortran, through restarts."""
+import itertools
 import os
 import re
 import signal
+import struct
 import unittest
 
 from harness import test_program
@@ -111,6 +113,16 @@ class FromFortran(Compiled):
                 self.assertEqual((status, [name for name in self.NAMES if f"at rank 0, the file '{name}'" not in errors]), (IN_DOUBT, []), errors)
                 for name in self.NAMES:
                     (self.folder / name).unlink()
+
+    def test_a_trace_that_steps_write_by_place_has_every_sample_and_is_named_until_it_is_added(self) -> None:
+        for program, unit in itertools.product(("files_trace", "files_trace_static"), ("new", "10")):
+            for way, expected in ("added", 0), ("plain", IN_DOUBT):
+                with self.subTest(program, unit=unit, way=way):
+                    (self.folder / "trace").unlink(missing_ok=True)
+                    status, lines, errors = self.outcome(self.start(unit, way, program=test_program(program), options="--restarts 1"))
+                    self.assertEqual((status, "the file 'trace'" in errors), (expected, expected != 0), errors)
+                    self.assertRegex(lines[-1], "from step [1-9]")
+                    self.assertEqual((self.folder / "trace").read_bytes(), struct.pack("100d", *range(1, 101)))
 
     def test_a_number_that_steps_write_over_is_named_only_if_they_read_it(self) -> None:
         status, errors = self.run_program("files_total", "writes")

@@ -298,13 +298,19 @@ class ClearedByAnother(FilesTest):
                 self.assert_in_doubt(job, "the file 'out/[0-9]/u[0-9]?' was written by a saved step")
 
     def test_another_process_may_keep_taking_them_away(self) -> None:
-        self.snapshots(after="step == 7 and halyard.incarnation() == 0 and hold('moved')", writer="0")
-        job = self.job("11")
-        job.await_matches("holding", 1)
-        for step in range(4):
-            shutil.rmtree(self.folder / f"out/{step}")
-        (self.folder / "moved").touch()
+        self.snapshots(after="say('written'), hold(f'moved-{halyard.incarnation()}-{step}')", writer="0")
+        job = self.job("8 11")
+        steps = [(life, step) for life, steps in enumerate((range(9), range(5, 12), range(10, 12))) for step in steps]
+        for count, (life, step) in enumerate(steps, 1):
+            job.await_matches("written", count)
+            (self.folder / f"out/{step - 3}/u").unlink(missing_ok=True)
+            (self.folder / f"moved-{life}-{step}").touch()
         self.lines(job)
+
+    def test_a_wrapper_that_clears_them_while_steps_remove_other_files(self) -> None:
+        self.snapshots(after="open(f'dump-{step}', 'w').close(), pathlib.Path(f'dump-{step - 1}').unlink(missing_ok=True)")
+        script = f"if [ $HALYARD_RANK = 0 ]; then rm -rf out; fi; exec {PYTHON} main.py"
+        self.assert_in_doubt(self.start("-c", script, program="sh", options="--restarts 2", DEATHS="8 11"), self.LOST)
 
     def test_steps_may_remove_their_own(self) -> None:
         self.snapshots("open('settings', 'w').close()", after="shutil.rmtree(f'out/{step - 2}', ignore_errors=True)")

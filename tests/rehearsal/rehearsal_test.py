@@ -221,6 +221,11 @@ class OtherFindings(Test):
         (self.folder / "out").mkdir()
         self.expect(1, "odd step, the saved state is the same, but the file out/sum differs", RING, "no-sum", "sum-in-a-file")
 
+    def test_so_it_is_if_that_lies_outside_the_working_directory(self) -> None:
+        elsewhere = Path(self.enterContext(tempfile.TemporaryDirectory())).resolve()
+        (elsewhere / "out").mkdir()
+        self.expect(1, f"the file {elsewhere}/out/sum differs", "env", "-C", str(elsewhere), RING, "no-sum", "sum-in-a-file")
+
     def test_a_difference_in_ghost_cells_that_is_gone_by_the_end(self) -> None:
         self.expect(1, "'now' first differs at step 6 .* the same again at the loop's end", RING, "swapped", "scratch")
 

@@ -96,8 +96,7 @@ void FileResults::report(const Paths& left_in_place) const {
   const auto say = [](std::string_view what, const Paths& paths) {
     if (!paths.empty()) fmt::print(stderr, "halyard: rehearsal: {}: {}\n", what, listed(paths));
   };
-  fmt::print(stderr, "halyard: rehearsal: {} file{} of the working directory compared whole, and none outside it\n",
-             whole_.size(), whole_.size() == 1 ? "" : "s");
+  fmt::print(stderr, "halyard: rehearsal: {} file{} compared whole\n", whole_.size(), whole_.size() == 1 ? "" : "s");
   const Paths others = those_of(paths_of(undisturbed_.whole), [&](const Path& path) { return !whole_.contains(path); });
   say("not compared whole, since each run appends to them",
       those_of(others, [&](const Path& path) { return added_.contains(path); }));
@@ -107,7 +106,9 @@ void FileResults::report(const Paths& left_in_place) const {
       left_in_place);
   say("not compared, since HALYARD_IGNORE_FILES names them", undisturbed_.ignored);
   if (!undisturbed_.has_seen_all)
-    fmt::print(stderr, "halyard: rehearsal: not compared: any file beyond the working directory's nearest {}\n",
+    fmt::print(stderr,
+               "halyard: rehearsal: not compared: any file beyond the working directory's nearest {} that no rank is "
+               "seen to write\n",
                WrittenFiles::kMostEntries);
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/file_names.h"
 #include "bootstrap/launcher_page.h"
 #include "common/temporary_folder.h"
 #include "launcher/launch.h"
@@ -72,7 +73,7 @@ Run Stage::run(const Disturbance& disturbance) {
     if (started <= 2 * options.ranks) run.early_lines = run.lines.size();
     return stream == Stream::kOut && runs_ > 1;
   };
-  const WrittenFiles written(scratch_);
+  WrittenFiles written(scratch_, changed_by_ranks_);
   const Time began = now();
   const int status = launch(options, command_, {.on_start = begin, .on_line = keep});
   for (auto& [rank, transcript] : transcripts) transcript.end(run, rank);
@@ -85,6 +86,8 @@ Run Stage::run(const Disturbance& disturbance) {
                               input_.is_cut_short() ? "; if it reads its standard input, give it a file" : ""),
                   status};
   std::filesystem::remove_all(run.folder.checkpoints());
+  for (const auto& [path, length] : runs_ == 1 ? run.folder.changed_files() : archive::ChangedFiles())
+    written.add(*changed_by_ranks_.insert(name_of_resolved_file(path)).first, length);
   run.written = written.read();
   return run;
 }

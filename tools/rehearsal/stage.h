@@ -55,6 +55,7 @@ class Stage {
   const std::vector<std::string> command_;
   const RepeatedInput input_;
   const std::filesystem::path scratch_;
+  std::set<std::filesystem::path> changed_by_ranks_;  // in the first run
   int runs_ = 0;
 };
 

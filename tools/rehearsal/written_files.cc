@@ -1,6 +1,10 @@
 #include "rehearsal/written_files.h"
 
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <csignal>
 #include <fstream>
 #include <queue>
 #include <set>
@@ -9,6 +13,7 @@
 #include "base/digest.h"
 #include "base/file_names.h"
 #include "base/settings.h"
+#include "launcher/core/pipes.h"
 
 namespace halyard::rehearsal {
 namespace {
@@ -37,14 +42,31 @@ FilesPutAside::FilesPutAside(const std::set<fs::path>& paths) {
     std::error_code error;
     if (fs::is_symlink(path, error) || fs::hard_link_count(path, error) != 1) continue;
     const fs::path place = path.parent_path() / (".halyard-rehearsed-" + path.filename().string());
-    if (!fs::exists(place, error)) fs::rename(path, place, error);
-    if (!fs::exists(path, error)) places_[path] = place;
+    if (!fs::exists(place, error) || !fs::exists(path, error)) places_[path] = place;
   }
+  SocketPair lifeline(SOCK_STREAM);
+  keeper_ = fork();
+  if (keeper_ < 0) fail_errno("start a process");
+  if (keeper_ == 0) {
+    sigset_t all;
+    sigfillset(&all);
+    sigprocmask(SIG_SETMASK, &all, nullptr);
+    setsid();
+    lifeline.ours = {};
+    char none = 0;
+    if (write(lifeline.theirs.get(), &none, 1) != 1 || read(lifeline.theirs.get(), &none, 1) > 0) _exit(1);
+    for (const auto& [path, place] : places_) std::rename(place.c_str(), path.c_str());
+    _exit(0);
+  }
+  lifeline_ = std::move(lifeline.ours);
+  lifeline.theirs = {};
+  if (char none = 0; read(lifeline_.get(), &none, 1) != 1) return;  // it is out of reach of a signal to this group
+  for (const auto& [path, place] : places_) std::rename(path.c_str(), place.c_str());
 }
 
 FilesPutAside::~FilesPutAside() {
-  std::error_code ignored;
-  for (const auto& [path, place] : places_) fs::rename(place, path, ignored);
+  lifeline_ = {};
+  waitpid(keeper_, nullptr, 0);
 }
 
 void FilesPutAside::drop(const fs::path& path) {
@@ -54,15 +76,17 @@ void FilesPutAside::drop(const fs::path& path) {
 
 // Other programs' files may vanish meanwhile, or be closed to this user. Linked folders come last, since one may be a
 // whole file system.
-WrittenFiles::Sight WrittenFiles::look() const {
+WrittenFiles::Sight WrittenFiles::look_below(std::set<fs::path>& seen) const {
   States states;
   size_t entries = 0;
   std::error_code ignored;
-  std::set<fs::path> seen{fs::canonical(left_out_, ignored)};
-  for (fs::path above = fs::current_path(ignored); above.has_relative_path();) seen.insert(above = above.parent_path());
+  std::set<fs::path> barred{fs::canonical(left_out_, ignored)};
+  for (fs::path above = fs::current_path(ignored); above.has_relative_path();)
+    barred.insert(above = above.parent_path());
   for (std::queue<fs::path> folders({fs::path(".")}), links; !folders.empty() || !links.empty(); folders.pop()) {
     if (folders.empty()) folders.swap(links);
-    if (!seen.insert(fs::canonical(folders.front(), ignored)).second) continue;
+    const fs::path folder = fs::canonical(folders.front(), ignored);
+    if (!barred.insert(folder).second) continue;
     for (fs::directory_iterator each(folders.front(), ignored); each != end(each); each.increment(ignored)) {
       if (++entries > kMostEntries) return {states, false};
       if (each->is_regular_file(ignored))
@@ -70,8 +94,23 @@ WrittenFiles::Sight WrittenFiles::look() const {
       else if (each->is_directory(ignored))
         (each->is_symlink(ignored) ? links : folders).push(each->path());
     }
+    seen.insert(folder);
   }
   return {states, true};
+}
+
+WrittenFiles::Sight WrittenFiles::look() const {
+  std::set<fs::path> seen;
+  Sight sight = look_below(seen);
+  std::error_code ignored;
+  for (const fs::path& path : others_)
+    if (!seen.contains(fs::absolute(path, ignored).parent_path()) && fs::is_regular_file(path, ignored))
+      sight.files[path] = {fs::last_write_time(path, ignored), fs::file_size(path, ignored)};
+  return sight;
+}
+
+void WrittenFiles::add(const fs::path& path, uint64_t length) {
+  if (others_.insert(path).second && length > 0) before_.try_emplace(path, State{.size = length});
 }
 
 Written WrittenFiles::read() const {

@@ -1,9 +1,11 @@
-// The files that a run has written in and below the working directory.
+// The files that a run has written in and below the working directory, and those elsewhere that the ranks have seen.
 #pragma once
 
 #include <filesystem>
 #include <map>
 #include <set>
+
+#include "base/handles.h"
 
 namespace halyard::rehearsal {
 
@@ -23,6 +25,7 @@ struct Written {
 };
 
 // Takes files out of a run's way, and puts each back unless `drop` says that the run has made the same again.
+// Another process does that, so that it outlives a rehearsal which is killed.
 class FilesPutAside {
  public:
   explicit FilesPutAside(const std::set<std::filesystem::path>& paths);
@@ -32,6 +35,8 @@ class FilesPutAside {
 
  private:
   std::map<std::filesystem::path, std::filesystem::path> places_;
+  Fd lifeline_;
+  pid_t keeper_ = 0;
 };
 
 class WrittenFiles {
@@ -40,7 +45,10 @@ class WrittenFiles {
   static constexpr size_t kMostEntries = 100'000;
 
   // Make it before the run. Nothing below `left_out` counts.
-  explicit WrittenFiles(std::filesystem::path left_out) : left_out_(std::move(left_out)), before_(look().files) {}
+  WrittenFiles(std::filesystem::path left_out, std::set<std::filesystem::path> others)
+      : left_out_(std::move(left_out)), others_(std::move(others)), before_(look().files) {}
+  // After it, for a file that its ranks have changed, and found with that length.
+  void add(const std::filesystem::path& path, uint64_t length);
   Written read() const;
 
  private:
@@ -55,9 +63,11 @@ class WrittenFiles {
     bool is_complete = false;
   };
   Sight look() const;
+  Sight look_below(std::set<std::filesystem::path>& seen) const;
 
   const std::filesystem::path left_out_;
-  const States before_;
+  std::set<std::filesystem::path> others_;
+  States before_;
 };
 
 }  // namespace halyard::rehearsal

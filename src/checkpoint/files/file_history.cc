@@ -159,6 +159,9 @@ void FileHistory::on_whole(const std::string& name, File& file, const FileEvent&
                      file.note.tick() < event.tick && !file.note.has(WatchNote::kPrivate);
   if (file.use == File::Use::kReadBack && is_in_steps(event.tick) && !removes) warn(name, FileDoubt::kCountedAgain);
   if (file.use != File::Use::kReadBack && file.note.update_tick == event.tick) risks_.erase(name);
+  if (removes && file.first_call == How::kWritable && file.first_found.length == 0 && file.first_tick == event.tick &&
+      is_in_steps(event.tick) && file.use == File::Use::kReadBack)
+    warn(name, FileDoubt::kReadBeforeMade);
   file.use = thins ? File::Use::kThinned : File::Use::kPlain;
   if (file.writable && file.writable->tick != 0) file.writable.reset();
   note_change(name, file, event.tick);
@@ -442,6 +445,10 @@ void FileHistory::for_each_story(const Habits& of_all_ranks, FunctionRef<void(co
       if (of_all_ranks.lacks_files && deeds.has(Deeds::kEmptiedEarly)) deeds.marks |= Deeds::kSkipped | Deeds::kUnlike;
     if (std::ranges::binary_search(of_all_ranks.thinned, form_of_name(name)))
       story[{era_.life}].marks |= Deeds::kThinned;
+    const auto is_updated = [](const auto& each) { return each.second.has(Deeds::kUpdated | Deeds::kAppended); };
+    if (std::ranges::any_of(story, is_updated) && needs_other_ranks(story, era_.life) &&
+        !file_system_.stamp_of(name).exists())
+      story[{era_.life}].marks |= Deeds::kMissing;
     visit(name, std::move(story));
   }
 }
@@ -450,6 +457,13 @@ std::optional<Stamp> FileHistory::first_stamp_of(const std::string& name) const 
   const auto file = files_.find(name);
   const bool was_there = file != files_.end() && file->second.first_call && file->second.first_found.exists();
   return was_there ? std::optional(file->second.first_found) : std::nullopt;
+}
+
+std::vector<std::string> FileHistory::outputs() const {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : files_)
+    if (file.note.has(WatchNote::kLeftOut) || (file.changed_tick != 0 && !private_since(name))) names.push_back(name);
+  return names;
 }
 
 bool FileHistory::was_emptied(const std::string& name) const {
@@ -485,7 +499,7 @@ FileDoubts FileHistory::risks() const {
   FileDoubts risks = risks_;
   std::erase_if(risks, [&](const auto& each) {
     const auto file = files_.find(each.first);
-    return file == files_.end() || !file->second.note.stamp.exists() ||
+    return file == files_.end() || (!file->second.note.stamp.exists() && each.second != FileDoubt::kReadBeforeMade) ||
            file->second.note.has(WatchNote::kPrivate | WatchNote::kLeftOut);
   });
   return risks;

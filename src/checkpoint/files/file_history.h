@@ -76,6 +76,8 @@ class FileHistory {
   Habits habits() const { return {!finds_all_noted_, {thinned_.begin(), thinned_.end()}}; }
   void for_each_story(const Habits& of_all_ranks, FunctionRef<void(const std::string& name, Story story)> visit);
   std::optional<Stamp> first_stamp_of(const std::string& name) const;
+  // The names of the files that this life has changed or declared, but for private ones.
+  std::vector<std::string> outputs() const;
   bool knows_of(const std::string& name) const { return noted_.contains(name); }
   bool was_emptied(const std::string& name) const;  // in this life
   // For an event that is yet to be given.

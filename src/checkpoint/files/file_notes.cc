@@ -97,6 +97,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kLinked:
       return "has been written while it had another name, whose bytes may thus be another step's; remove it before you "
              "write it anew";
+    case kReadBeforeMade:
+      return "is read before it is written, and then removed, so a lost step may have used up an older one; if it is "
+             "scratch, remove it before you open it, or take its name from mkstemp";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }
@@ -129,13 +132,15 @@ std::string describe_doubt(const std::string& name, FileDoubt doubt) {
 std::string describe_risk(const std::string& name, FileDoubt doubt) {
   const std::string cause = describe_doubt(name, doubt);
   const std::string harm =
-      name == kNameOfPipesToChildren    ? "spoil what goes through a pipe from popen"
-      : name == kNameOfUnwatchedFiles   ? "spoil files that Halyard has missed"
-      : doubt == FileDoubt::kUnwatched  ? "spoil the files of '" + name + "', which Halyard cannot watch"
-      : doubt == FileDoubt::kUnflushed  ? "lose output of the file '" + name + '\''
-      : doubt == FileDoubt::kAppended   ? "repeat output of the file '" + name + '\''
-      : doubt == FileDoubt::kAddedAgain ? "repeat the changes in the file '" + name + '\''
-                                        : "have steps read later steps' data in the file '" + name + '\'';
+      name == kNameOfPipesToChildren        ? "spoil what goes through a pipe from popen"
+      : name == kNameOfUnwatchedFiles       ? "spoil files that Halyard has missed"
+      : doubt == FileDoubt::kUnwatched      ? "spoil the files of '" + name + "', which Halyard cannot watch"
+      : doubt == FileDoubt::kUnflushed      ? "lose output of the file '" + name + '\''
+      : doubt == FileDoubt::kAppended       ? "repeat output of the file '" + name + '\''
+      : doubt == FileDoubt::kLinked         ? "spoil the other names of the file '" + name + '\''
+      : doubt == FileDoubt::kReadBeforeMade ? "miss older bytes of the file '" + name + '\''
+      : doubt == FileDoubt::kAddedAgain     ? "repeat the changes in the file '" + name + '\''
+                                            : "have steps read later steps' data in the file '" + name + '\'';
   return fmt::format(
       "a restart could {}, and the job would then end with status {}; {}, or set HALYARD_IGNORE_FILES={}", harm,
       kFileInDoubtStatus, cause.substr(cause.rfind("; ") + 2), name);

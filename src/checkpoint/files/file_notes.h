@@ -74,6 +74,7 @@ enum class FileDoubt : uint32_t {
   kLineAgain,
   kWasPrivate,
   kLinked,
+  kReadBeforeMade,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);

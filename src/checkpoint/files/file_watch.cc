@@ -4,6 +4,7 @@
 #include <fstream>
 #include <thread>
 
+#include "archive/rehearsal_notes.h"
 #include "base/digest.h"
 #include "checkpoint/files/joint_verdict.h"
 #include "checkpoint/files/open_watch.h"
@@ -235,6 +236,17 @@ std::string FileWatch::next_warning(std::span<const SeenFile> open) {
       return describe_risk(name, risk);
   history_.forget_risks();
   return "";
+}
+
+void FileWatch::tell_rehearsal() {
+  const char* const folder = std::getenv("HALYARD_REHEARSAL");
+  if (!folder || !*folder || has_gone_back()) return;
+  look({});
+  archive::ChangedFiles files;
+  for (const std::string& name : history_.outputs())
+    if (const std::string path = path_of_file(name); !may_be_shared_memory(path) && !doubts_.is_ignored(name))
+      files[path] = history_.first_stamp_of(name).value_or(Stamp()).length;
+  archive::RehearsalFolder(folder).set_changed_files(files);
 }
 
 bool FileWatch::was_emptied(const std::string& name) {

@@ -39,6 +39,9 @@ class FileWatch {
   // Of what a restart would do to some file that has had none yet, or empty.
   std::string next_warning(std::span<const SeenFile> open);
 
+  // A rehearsal compares the files that the process has changed, wherever they lie.
+  void tell_rehearsal();
+
   bool was_emptied(const std::string& name);
   std::optional<Stamp> first_stamp_of(const std::string& name);
 

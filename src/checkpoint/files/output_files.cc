@@ -256,6 +256,7 @@ void OutputFiles::at_exit(int status) {
   if (status != 0) return;
   std::unique_lock lock(mutex_);
   is_exiting_well_ = true;
+  error_of([&] { watch_.tell_rehearsal(); });
   if (has_failed_) return;
   const std::optional<Error> error = error_of([&] { declared_.end(is_finalized_); });
   if (error) std::fprintf(stderr, "halyard: %s\n", error->what());

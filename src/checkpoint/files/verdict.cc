@@ -61,6 +61,7 @@ class Life {
     return is_gone ? FileDoubt::kShorter : FileDoubt::kFilledAnew;
   }
   FileDoubt how_it_is_read_back() const {
+    if (has(Deeds::kFoundEmpty) && has(Deeds::kRemoved) && !has(Deeds::kSkipped)) return FileDoubt::kReadBeforeMade;
     return has(Deeds::kUpdated | Deeds::kAppended) && !has(Deeds::kReplaced) ? FileDoubt::kAddedAgain
                                                                              : FileDoubt::kCountedAgain;
   }
@@ -149,6 +150,8 @@ uint64_t marks_in(const Story& story) {
 std::optional<FileDoubt> verdict_of_one_file(const Story& story, const Circumstances& circumstances) {
   const uint64_t marks = marks_in(story);
   if ((marks & Deeds::kExempt) != 0) return std::nullopt;
+  // A rank forgets the private files that it has removed, which others may have written too.
+  if ((marks & (Deeds::kMissing | Deeds::kRemoved | Deeds::kUnlike)) == Deeds::kMissing) return std::nullopt;
   std::optional<FileDoubt> inherited;
   for (const uint64_t each : earlier_lives(story, circumstances.life)) {
     const Life life(story, each, true, marks);

@@ -59,6 +59,7 @@ struct Deeds {
     // What the whole job knows:
     kExempt = 1 << 20,   // it is declared or ignored
     kThinned = 1 << 21,  // steps remove earlier steps' files with such names, so lost ones may have removed it
+    kMissing = 1 << 22,  // by now
   };
   static constexpr uint64_t kOfReaders =
       kUntouched | kFoundMissing | kFoundEmpty | kReadInSteps | kReadNothing | kThinned;
