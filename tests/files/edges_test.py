@@ -80,8 +80,12 @@ class Moves(Edges):
         self.assert_quiet("0 5 11")
 
     def test_steps_that_take_the_first_free_name_are_named(self) -> None:
-        self.stepping("os.close(next(file for each in range(99) if (file := take(f'u-{each}'))))")
+        self.stepping("print(step, file=open(next(filter(None, (take(f'u-{each}') for each in range(99)))), 'w'))")
         self.assert_in_doubt(self.job("8"), "the file 'u-5'")
+
+    def test_one_that_the_set_up_makes_unless_it_is_there_is_safe_once_it_is_saved(self) -> None:
+        self.stepping("pass", "(file := take('settings')) and print('x', file=open(file, 'w'))")
+        self.assert_quiet("8 11")
 
 
 class PrivateNames(Edges):

@@ -44,7 +44,7 @@ FilesPutAside::FilesPutAside(const std::set<fs::path>& paths) {
     const fs::path place = path.parent_path() / (".halyard-rehearsed-" + path.filename().string());
     if (!fs::exists(place, error) || !fs::exists(path, error)) places_[path] = place;
   }
-  SocketPair lifeline(SOCK_STREAM);
+  launcher::SocketPair lifeline(SOCK_STREAM);
   keeper_ = fork();
   if (keeper_ < 0) fail_errno("start a process");
   if (keeper_ == 0) {

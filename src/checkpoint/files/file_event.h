@@ -55,6 +55,7 @@ struct FileEvent {
     kUpdated,
     kReplaced,
     kRemoved,
+    kMadeBefore,     // a call that would have made it has failed, perhaps since a lost step has made the same call
     kWrittenOver,    // a descriptor that left its bytes has been closed, having written `extent`
     kMapped,         // shared, and for writing
     kUnwritten,      // a Fortran unit has dropped bytes that it could not write

@@ -13,6 +13,10 @@ using How = FileEvent::How;
 
 uint64_t key_of_name(const std::string& name) { return digest(std::as_bytes(std::span(name))); }
 
+bool leaves_bytes(std::optional<How> how) {
+  return how == How::kRead || how == How::kWritable || how == How::kMadeBefore;
+}
+
 std::string_view folder_in(std::string_view name) { return name.substr(0, name.rfind('/') + 1); }
 
 }  // namespace
@@ -71,7 +75,7 @@ FileHistory::File& FileHistory::touch(const std::string& name, const FileEvent& 
     file.first_tick = event.tick;
     file.first_era = era_.number;
     file.is_first_moved = (event.flags & FileEvent::kIsMoved) != 0;
-    const bool may_be_input = event.found.length > 0 && (event.how == How::kRead || event.how == How::kWritable);
+    const bool may_be_input = event.how == How::kMadeBefore || (event.found.length > 0 && leaves_bytes(event.how));
     if (may_be_input && !has_gone_back_ && inputs_.size() < kMostNotedFiles &&
         (!event.found.has_whole_seconds() ||
          file_system_.is_settled(name, event.found, event.time, file_system_.steady_time())))
@@ -94,8 +98,13 @@ void FileHistory::on_event(const std::string& name, const FileEvent& event) {
     case How::kReplaced:
     case How::kRemoved:
       return on_whole(name, file, event);
-    case How::kUpdated:
+    case How::kMadeBefore:
+      file.story[era_].marks |= Deeds::kUpdated;
+      return void(noted_.insert(name));
     case How::kMapped:
+      file.is_mapped = true;
+      [[fallthrough]];
+    case How::kUpdated:
       return on_update(name, file, event.tick, appends, event.found.length);
     case How::kWrittenOver:
       to_look_at_.insert(name);
@@ -138,6 +147,7 @@ void FileHistory::on_read(const std::string& name, File& file, const FileEvent& 
     if (event.found.length == 0) deeds.marks |= Deeds::kReadNothing;
   }
   if ((event.flags & FileEvent::kKeepsSource) != 0 && deeds.link_tick == 0) deeds.link_tick = event.tick;
+  if (deeds.link_tick == event.tick && deeds.linked_write_tick == event.tick) risks_.erase(name);
   if (file.note.whole_tick != event.tick) file.use = File::Use::kReadBack;
   if (!has_gone_back_ || !is_in_steps(event.tick)) return;
   deeds.marks |= Deeds::kReadInSteps;
@@ -162,7 +172,7 @@ void FileHistory::on_whole(const std::string& name, File& file, const FileEvent&
   if (removes && file.first_call == How::kWritable && file.first_found.length == 0 && file.first_tick == event.tick &&
       is_in_steps(event.tick) && file.use == File::Use::kReadBack)
     warn(name, FileDoubt::kReadBeforeMade);
-  file.use = thins ? File::Use::kThinned : File::Use::kPlain;
+  file.use = thins ? File::Use::kThinned : removes ? File::Use::kRemoved : File::Use::kPlain;
   if (file.writable && file.writable->tick != 0) file.writable.reset();
   note_change(name, file, event.tick);
   deeds.whole_tick = file.note.whole_tick = event.tick;
@@ -270,9 +280,13 @@ void FileHistory::look(std::span<const HeldFile> held, uint64_t tick) {
     if (found.exists() && !open && is_in_steps(file.changed_tick) && !file.note.has(WatchNote::kPrivate))
       if (const uint64_t form = form_of_name(name); forms_.size() < kMostFormsOfNames || forms_.contains(form))
         if (std::string& first = forms_[form].first_snapshot; first.empty()) first = name;
-    if (file.use == File::Use::kThinned && !found.exists()) note_thinning(name);
-    // Scratch under a name of its own is of no interest once it has gone.
-    if (!found.exists() && file.note.has(WatchNote::kPrivate) && !file.is_restored) {
+    const bool is_taken_away = file.use != File::Use::kRemoved && !file.is_restored && is_in_steps(file.changed_tick);
+    if (!found.exists() && (file.use == File::Use::kThinned || is_taken_away) && !file.note.has(WatchNote::kPrivate))
+      note_thinning(name);
+    // Scratch under a name of its own is of no interest once it has gone. Nor is shared memory, as MPI makes it.
+    const bool is_scratch =
+        file.note.has(WatchNote::kPrivate) || (file.is_mapped && file.first_tick == file.changed_tick);
+    if (!found.exists() && is_scratch && !file.is_restored) {
       for (std::set<std::string>* names : {&noted_, &read_, &updated_, &cleared_}) names->erase(name);
       unsettled_.erase(name);
       files_.erase(name);
@@ -317,8 +331,9 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
   if (note.has(WatchNote::kPrivate | WatchNote::kMapped)) marks |= Deeds::kPrivate;  // libraries map such files
   has_lost_a_private_file_ |= note.has(WatchNote::kPrivate) && note.stamp.exists() &&
                               note.has(WatchNote::kChangedInLoop | WatchNote::kUnflushed);
+  const bool is_repeated = file.first_call && (file.first_call != How::kMadeBefore || file.note.tick() != 0);
   const bool is_skipped =
-      note.has(WatchNote::kChangedInLoop) || (note.tick() != 0 && !file.first_call && !file.is_restored);
+      note.has(WatchNote::kChangedInLoop) || (note.tick() != 0 && !is_repeated && !file.is_restored);
   if (marks == 0 && !is_skipped) return;
   Deeds& deeds = file.story[era_];
   deeds.marks = marks;
@@ -424,14 +439,14 @@ SavedHistory FileHistory::save(uint64_t loop, uint64_t tick) {
 Story FileHistory::story_of(const std::string& name, const File& file) {
   Story story = file.story;
   uint64_t marks = file.note.has(WatchNote::kLeftOut) ? uint64_t{Deeds::kExempt} : 0;
-  if (file.first_call == How::kRead || file.first_call == How::kWritable) {
+  if (leaves_bytes(file.first_call)) {
     const Stamp& found = file.first_found;
     if (const auto input = inputs_.find(key_of_name(name));
         input != inputs_.end() && input->second == version_of(found) && !(file.is_first_moved && file.first_era == 0))
       story[{era_.life, file.first_era}].marks |= Deeds::kUntouched;
     else if (found.exists() && file_system_.is_older_than(name, found, start_))
       marks |= Deeds::kUntouched;
-    else if (found.length == 0 && finds_all_noted_)
+    else if (found.length == 0 && finds_all_noted_ && file.first_call != How::kMadeBefore)
       marks |= found.exists() ? Deeds::kFoundEmpty : Deeds::kFoundMissing;
   }
   if (marks != 0) story[{era_.life, 0}].marks |= marks;

@@ -111,8 +111,8 @@ class FileHistory {
     Stamp first_found;
     uint64_t first_tick = 0, first_era = 0, changed_tick = 0;
     uint64_t length_at_append = 0;
-    enum class Use : uint8_t { kPlain, kReadBack, kThinned } use = Use::kPlain;
-    bool is_restored = false, is_first_moved = false, has_links = false;
+    enum class Use : uint8_t { kPlain, kReadBack, kRemoved, kThinned } use = Use::kPlain;
+    bool is_restored = false, is_first_moved = false, has_links = false, is_mapped = false;
   };
 
   File& touch(const std::string& name, const FileEvent& event);

@@ -58,14 +58,11 @@ struct Named {
   }
   void log(FileEvent::How how, int at, const char* name) const {
     const KeptErrno kept;
-    const FileEvent event{.how = how, .flags = FileEvent::kIsTracked, .device = device, .found = stamp};
+    const FileEvent event{.how = how, .device = device, .found = stamp};
     if (open_log && name && *name) with_path_of(at, name, [&](std::string_view path) { open_log->add(event, {path}); });
   }
-  // A call has failed that a lost step may have made, and whose result this then is.
   void log_as_made_before(int at, const char* name) const {
-    if (kind != S_IFREG) return;
-    log(FileEvent::How::kWritable, at, name);
-    log(FileEvent::How::kUpdated, at, name);
+    if (kind == S_IFREG) log(FileEvent::How::kMadeBefore, at, name);
   }
 };
 

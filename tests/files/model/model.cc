@@ -130,7 +130,7 @@ void Job::move(const std::string& name, const std::string& other, size_t at) {
   } else {
     log(name, How::kRead);
     if (verb == Verb::kRename) log(name, How::kRemoved);
-    if (target.stamp.exists()) log(other, How::kUpdated);
+    if (target.stamp.exists()) log(other, How::kMadeBefore);
   }
   if (verb == Verb::kMoveFolder) rank_->on_folder_moved(name.substr(0, 1), event);
 }
