@@ -8,7 +8,8 @@
 
 **Fix.** Each save first flushes the C streams, the Fortran units and Python's files. Units are found by their files' descriptors. The module takes its runtime from the program.
 
-**Tests.** `fortran.Output` and `python.BufferedFiles`.
+**Tests.** `fortran.Output` and `python.BufferedFiles`. The two scripts write an undeclared file by place, and so [now end with 65](../files-by-proof.md), though every sample is there.
+`files.FromFortran` has their program, with both kinds of unit and both runtimes. It compares every sample, and demands status 0 once the file is added, and 65 otherwise.
 
 **Cost.** In Fortran and Python a save lists the open descriptors, which has not been timed. A program with `-static-libgfortran` gains the fix when it is linked again.
 

@@ -31,11 +31,11 @@ These were right, and ended with 65:
 | `temporary-file-fails-a-right-job` | A noted file that is missing was "shorter" | A file from `mkstemp`, in a folder from `mkdtemp`, or with the process's number in its name is the process's own, unless the next uses that name | `files.Scratch` |
 | `whole-second-dates-fail-a-right-job` | A file that another rank had just made seemed old | The ranks pool what they have done | `files.CoarseDates` |
 | `new-file-on-a-server-is-taken-for-an-old-one` | It had no time of birth | It was found empty | `files.NotInDoubt` |
-| `sqlite-lock-file-fails-a-right-job` | `-shm` was excused only where it was open | The database is changed in place, so the program must add it. Its `-wal`, `-shm` and `-journal` then go with it. | `files.WriteAheadLog` |
+| `sqlite-lock-file-fails-a-right-job` | `-shm` was excused only where it was open | The database is changed in place, so the program must add it. Its `-wal`, `-shm` and `-journal` then go with it. | `files.WriteAheadLog`. The script adds nothing, and so ends with 65 as designed. `files.Databases` has its program, with and without `add_file`, and compares every row. |
 
 ## Still open
 
 - [What cannot be seen](../files-by-proof.md#what-cannot-be-seen): `known_bug.files.BareCall`, `known_bug.files.SkipIfItExists` and `known_bug.files.OwnBuffer`.
 - A right program that changes a file in place, or reads it back, ends with 65 until it declares or ignores the file. That takes in all of K53.
-- If steps remove earlier steps' files, one that a wrapper removes passes for one of those.
-- Beyond a process's first 8,192 files, one that is written once has no note. So its removal by a wrapper goes unseen, and if a later shot uses its name again, a right job can end with 65.
+- If steps remove earlier steps' files, one that a wrapper removes passes for one of those, if the names differ only in their digits.
+- Beyond a process's first 8,192 files, one that is written once has no note. Ever fewer of each form are noted, so a wrapper's removal of only a few can go unseen. And if a later shot uses its name again, a right job can end with 65.

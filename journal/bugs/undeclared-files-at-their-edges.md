@@ -1,45 +1,59 @@
-# Undeclared files pass, or fail, at the edges of the proof
+# Undeclared files passed, or failed, at the edges of the proof
 
-**Open.** A model found these, by reading and then testing [the rebuilt watch](../files-by-proof.md) at 6b79bc46. Each showed in 4 of 4 runs, and its control passed.
-Each script is [an expected failure](../../tests/open/README.md) until it is fixed. The last column says what 0.3.0 does.
+A model found these, by reading and then testing [the rebuilt watch](../files-by-proof.md) at 6b79bc46. Each showed in 4 of 4 runs, and its control passed. All but [one](#still-open) are fixed.
+Each name is that of [a script](../../tests/open/README.md), after `undeclared-`, and a star marks one that 0.3.0 got right. `tests/files/edges_test.py` has other triggers of the same rules.
 
 ## A wrong result with status 0
 
-| Test | How it shows | Cause | 0.3.0 |
+| Script | How it showed | Cause | Fix |
 |---|---|---|---|
-| [`undeclared-total-read-by-fromfile`](../../tests/open/declared/undeclared-total-read-by-fromfile.py) | Each step opens an image with `r+b`, reads it with `numpy.fromfile`, and writes the sum over it: 16 for 12. So with `os.preadv`. | Reads are tracked by descriptor, and NumPy reads a `dup` of it. `preadv2` has no hook. The write then counts as a cover that nobody has read. | wrong too |
-| [`undeclared-local-totals-of-one-name`](../../tests/open/declared/undeclared-local-totals-of-one-name.py) | Each rank has a total on its own disk, under one path. One disk has a lost step's sum: 13 for 12. | `key_of_case` pools files by path alone, so one rank's `kAsSaved` proves the other's file. `kUnlike` counts only for a file that was built bit by bit. | named it |
-| [`undeclared-folder-renamed-at-the-end`](../../tests/open/declared/undeclared-folder-renamed-at-the-end.py) | The set-up clears a folder of snapshots, which gets its final name after the steps. The saved steps' snapshots are missing. | `on_folder_moved` logs a removal of each file, which proves it. Unlike a file's rename it logs no read. | named it |
-| [`undeclared-snapshots-in-staged-folders`](../../tests/open/declared/undeclared-snapshots-in-staged-folders.py) | Each step fills a folder, and renames it into one that the set-up clears. So with `link` and `unlink`. | Nothing is logged at the new name, so no save notes those files. | wrong too |
-| [`undeclared-rolling-dump-hides-a-loss`](../../tests/open/declared/undeclared-rolling-dump-hides-a-loss.py) | The set-up moves the old output folder aside, and steps keep only their latest dump. The saved snapshots are missing. | `steps_thin` is one flag for the job, and excuses every missing file. That was known of wrappers, but this rename is watched: it finds nothing in `noted_`, which is empty before the restore. | named it |
-| [`undeclared-full-table-passes-a-loss`](../../tests/open/declared/undeclared-full-table-passes-a-loss.py) | The set-up writes 9,000 files, and clears the snapshots' folder. | `note_change` notes no snapshot beyond 8,192 files, and `lacks_files` is no doubt. That was known of wrappers, but this removal is watched, and passes as a proof. | named it |
-| [`undeclared-temporary-becomes-the-result`](../../tests/open/declared/undeclared-temporary-becomes-the-result.py) | Steps write a report under a name from `mkstemp`, which is renamed at the end. It has only the last life's lines. So with a process's number, or `mkdtemp`. | `lasting_doubt` excuses the earlier life's private file, and the new life's is whole. Nothing notices that a private file which was open across a save gets a lasting name. A calm run does not warn. | wrong too |
-| [`undeclared-static-child-of-execl`](../../tests/open/declared/undeclared-static-child-of-execl.py) | A static program that `fork` and `execl` start appends 16 lines for 12. With `execv` it is named. | `HALYARD_EXEC_CALLS` lacks `execl`, and also `execlp`, `execle`, `execvpe` and `fexecve`. So no start is logged. | wrong too |
+| `total-read-by-fromfile` | Each step opens an image with `r+b`, reads it with `numpy.fromfile`, and writes the sum over it: 16 for 12. | Reads were tracked by descriptor, and NumPy reads a `dup` of it. | A descriptor counts as read once it is copied, wrapped in a stream or handed to a program. `preadv2`, `sendfile`, `splice`, `copy_file_range` and asynchronous reads have hooks. |
+| `local-totals-of-one-name`* | Each rank has a total on its own disk, under one path: 13 for 12. | Files were pooled by path alone, so one rank's proof served another's file. | Deeds are pooled by the folder's inode and, on a local disk, its device and boot. Namesakes elsewhere may still put a file in doubt, so a mistake there only refuses. |
+| `folder-renamed-at-the-end`* | The set-up clears a folder of snapshots, which gets its final name after the steps. | A folder's rename logged a removal of each noted file, which proved it. | The hook walks the folder, and logs a rename of each file. A noted one that it lacks counts as read. |
+| `snapshots-in-staged-folders` | Each step fills a folder, and renames it into one that the set-up clears. So with `link`. | Nothing was logged at the new name. | The same, and a link is a rename that keeps its source. |
+| `rolling-dump-hides-a-loss`* | The set-up moves the old output aside, and steps keep only their latest dump. | That steps remove files was one flag, which excused every missing file. | The same walk. And the excuse holds only for names that differ in their digits from one that steps have removed. |
+| `full-table-passes-a-loss`* | The set-up writes 9,000 files, and clears the snapshots' folder. | No snapshot was noted beyond 8,192 files, and that was no doubt. | The set-up's files take no room from the steps'. Beyond the limit the 1st, 2nd, 4th and so on of each form are noted, and what is emptied before the restore is in doubt until it is made again. |
+| `temporary-becomes-the-result` | Steps write a report under a name from `mkstemp`, which is renamed at the end. | A private file was excused for good. | If the save had a private file that its steps had written, one from an earlier step that gets a lasting name is in doubt. |
+| `static-child-of-execl` | A static program that `execl` starts appends 16 lines for 12. | Only three of the nine `exec` calls had hooks. | All have. |
 
-## A safe program ends with 65
+The model of [the proof](../files-by-proof.md#the-model) then got folders, links and two hosts, and refuted three more guesses:
 
-| Test | How it shows | Cause | 0.3.0 |
+| Guess | Counter-example | Fix |
+|---|---|---|
+| On another host, a read follows a replacement if it has found another version | It read the stale file, which was then changed and only then replaced. Or it found none. | Its date must be no earlier than the one that the replacement gave the file. |
+| A name is a file | The set-up empties `now`, of which a saved snapshot is a hard link. | A write to a file with other names is a doubt, unless the same step goes on to link it, as with `ln -f u-5 latest`. To follow each name by its inode took thrice the code, and still left counter-examples with two ranks. |
+| A failed call changes nothing | A step takes the first free name with `O_EXCL`, and finds the lost step's. | The file that is in the way counts as changed. |
+
+## A safe program ended with 65
+
+| Script | How it showed | Cause | Fix |
 |---|---|---|---|
-| [`undeclared-scratch-database-fails`](../../tests/open/declared/undeclared-scratch-database-fails.py) | Each step makes a scratch database and removes it. A rank is killed before the first save. | `is_new` distrusts a file that is found empty if the life removes it, and no note says that it was missing. So SQLite's first read is unproven. | right |
-| [`undeclared-database-that-is-only-read-fails`](../../tests/open/declared/undeclared-database-that-is-only-read-fails.py) | Steps only read a database that has a write-ahead log, with `mode=ro`. A calm run warns. | SQLite holds `-shm` open by a bare descriptor, which is `kUnflushed` unless the database is added or ignored. | right |
-| [`undeclared-hard-link-fails`](../../tests/open/declared/undeclared-hard-link-fails.py) | Each step points to its snapshot with `ln -f`. The job names a file such as `CuHc5U3H`. | `link` has no hook. So the rename of `ln`'s temporary name reads and removes a file that nothing has made. | right |
-| [`undeclared-staged-snapshots-fail`](../../tests/open/declared/undeclared-staged-snapshots-fail.py) | Each step fills a folder and renames it. All are read and removed at the end. | A folder's rename makes nothing whole at the new name, so the reads are unproven, and the removal is a change. | right |
-| [`undeclared-snapshots-of-0-3-0-fail`](../../tests/open/declared/undeclared-snapshots-of-0-3-0-fail.py), by hand only | 0.3.0 has saved beside whole snapshots, which are read and removed at the end. So it is with an input that the job replaces at its end. The changelog lists neither. | `of_old_notes` has no dates and no inputs, so the reads are unproven. | right |
+| `database-that-is-only-read-fails`* | Steps only read a database that has a write-ahead log. | SQLite holds `-shm` open by a bare descriptor. | A database holds nothing back while its log is empty and the writer's byte of `-shm` is not locked. |
+| `hard-link-fails`* | Each step points to its snapshot with `ln -f`. | `link` had no hook, so `ln` renamed a file that nothing had made. | It has one. |
+| `staged-snapshots-fail`* | Each step fills a folder and renames it. All are read and removed at the end. | Nothing was made whole at the new name. | The walk. |
+| `snapshots-of-0-3-0-fail`* | A job of 0.3.0 is resumed, and reads and removes its snapshots. So it was with over 8,192, or a copied folder. | The reads had no proof, and the removal was a change. | If the job only ever removes a file, and a read has found it, then no lost step has touched it. |
 
 ## Other broken promises
 
-| Test | How it shows | Cause | 0.3.0 |
+| Script | How it showed | Cause | Fix |
 |---|---|---|---|
-| [`undeclared-mapping-draws-no-warning`](../../tests/open/declared/undeclared-mapping-draws-no-warning.py) | Steps set their places in a `numpy.memmap`. A restart gives 65, and a calm run no warning. | `FileWatch::on_event` marks every mapped file as private, and `risks` and `next_warning` pass over those. | no warning either |
-| [`undeclared-rehearsal-hides-a-file`](../../tests/open/declared/undeclared-rehearsal-hides-a-file.py) | A rehearsal gets `SIGKILL` while a file that the program changes is put aside. The user's file is gone from its name, and nothing has said where it is. | `FilesPutAside` renames it to `.halyard-rehearsed-NAME`, and only its destructor puts it back. | moves no file |
+| `mapping-draws-no-warning` | Steps set their places in a `numpy.memmap`, and a calm run did not warn. | Every mapped file was private. | Only one that a step maps and removes is forgotten, as Open MPI's are. |
+| `rehearsal-hides-a-file`* | A rehearsal gets `SIGKILL` while a file of the user's is put aside. | Only a destructor put it back. | Another process does, in a session of its own, once the rehearsal's socket closes. After a power cut the next rehearsal does. |
 
-## Seen once, with no script
+**K29:** a rehearsal saw only the working directory. Each rank of its first run now lists the files that the watch saw it change, and those are compared wherever they lie (`rehearsal.OtherFindings`).
+It still tries only task 0 and 16 loops, as it says: each more costs a run.
 
-- A step that takes the first free name with `O_EXCL` leaves the lost steps' files beside its own, with status 0. A failed opening to write is not logged.
-- These right programs end with 65: one whose whole snapshots have holes, in Fortran; one that ends a child just after starting it, before the preloaded library has reported;
-  and one that reads and then removes its snapshots, if there are over 8,192, or lost steps have changed their mode, or their folder was copied between two jobs.
+**The cost.** A rename takes one more `stat`, and a folder's one for each file within. A job that has gone back takes two more rounds at a loop's end and in `halyard_finalize`.
 
-## What held
+## Still open
 
-Whole files and scratch from NumPy, h5py, SQLite, gfortran, gcc, `gzip` and `sort` ended with 0 after a kill. Of 25 jobs that resumed a checkpoint of 0.3.0 beside undeclared files, none was wrong with status 0.
-A total that ranks add to in turn was named, even when one came late to a save.
+**`scratch-database-fails`:** each step opens a scratch database, which SQLite reads before it writes, and removes it. A kill before a save has noted that name gives 65.
+No log of the restarted job can pass it. Another program finds an older database there at step 0, uses its rows and removes it. After the same kill it makes the same calls, finds the same files, and is wrong: `files.Databases` has it.
+Only the lost life knew which it was, and it would have to make that durable before each removal, which is more than a hook may do. So a calm run warns, and the message has the cure: remove the file first.
+
+These have no script:
+
+- On a file system with whole seconds, one host reads a stale file and another changes and then replaces it, all within the second in which a lost step wrote it. The dates cannot order those.
+- A folder is moved that lacks a file of which the moving rank has never heard, or a wrapper clears snapshots of a form that steps remove too. Both are [choices that no call shows](../files-by-proof.md#what-cannot-be-seen).
+- A private file that is copied, and not renamed, is like a buffer of the program's own. A calm run does not warn of one that is renamed, since no save follows.
+- These right programs end with 65: one whose whole snapshots have holes, in Fortran; one that ends a child before the preloaded library has reported; and one that replaces an input at its end, and resumes a checkpoint of 0.3.0.

@@ -109,7 +109,7 @@ class Move {
               .how = FileEvent::How::kMoved, .flags = flags, .device = file.device, .found = to.found.stamp};
           event.made_at = file.stamp.changed_at;
           event.source = below.empty() ? from.found.stamp : file.stamp;
-          open_log->add(event, {old_path, below, {"", 1}, new_path, below});
+          open_log->add(event, {old_path, below, {"\0", 1}, new_path, below});
         });
       });
     });
