@@ -85,6 +85,7 @@ void FileWatch::on_move(const FileEvent& event, const std::string& from, const s
   else if (made && *made < event.tick && history_.has_lost_a_private_file() && !is_no_output(to) &&
            !is_declared_(new_name))
     doubts_.add(new_name, FileDoubt::kWasPrivate);
+  on_touch_(old_name);
   if ((event.flags & FileEvent::kIsFolder) != 0) history_.on_folder_moved(old_name, event);
   if ((event.flags & (FileEvent::kIsFolder | FileEvent::kHasFailed)) != 0) return;
   for_each_part_of_move(event, [&](const FileEvent& part) { on_event(part, part.how == kReplaced ? to : from); });
