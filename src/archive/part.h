@@ -88,7 +88,7 @@ struct Entry {
   }
 };
 
-// For each section of a layout in turn, the one value that its gaps held, or nothing if it had none. See recut.h.
+// For each piece of a layout, by its index, the one value that its gaps held, or nothing if it had none. See recut.h.
 using GapValues = std::vector<Bytes>;
 
 // By the member that saved them: a member's own notes, or after a recut those of each member with its remainder.

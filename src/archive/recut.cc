@@ -3,8 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 
 #include "archive/recut_dealer.h"
+#include "archive/recut_ghosts.h"
 #include "archive/sealed_block.h"
 #include "base/digest.h"
 
@@ -14,6 +16,7 @@ namespace {
 using Kind = Section::Kind;
 
 constexpr const char* kHasFunctions = "some of the state is saved by functions";
+constexpr const char* kHasOtherRows = "has another number of rows";
 
 std::string_view stem_of(const Entry& entry) {
   const std::string_view name = entry.name;
@@ -22,6 +25,15 @@ std::string_view stem_of(const Entry& entry) {
   const bool has_shape = name.find(": ") != std::string::npos && (name.ends_with(']') || name.ends_with("] F"));
   const bool is_alike = entry.marks.empty() || entry.marks[0].kind == Kind::kAlike;
   return has_shape && !is_alike ? name.substr(0, name.rfind('[')) : name;
+}
+
+void add_pieces(const Entry& entry, size_t offset, std::vector<Piece>& pieces) {
+  const size_t end = offset + entry.bytes;
+  for (const Section& section : entry.described()) {
+    if (section.bytes > end - offset || !section.is_sound()) break;
+    pieces.push_back({stem_of(entry), std::exchange(offset, offset + section.bytes), section.bytes, section});
+  }
+  if (offset < end) pieces.push_back({stem_of(entry), offset, end - offset});
 }
 
 std::string quoted(std::string_view name) {
@@ -43,8 +55,7 @@ std::optional<std::string> obstacle(const Piece& found, const Piece& wanted) {
     return fmt::format("is of a grid of {} cells, and not {}", fmt::join(saved.shape.grid_cells, "x"),
                        fmt::join(own.shape.grid_cells, "x"));
   if (form(saved) != form(own)) return "has another mark, type or width of ghost cells";
-  if (!saved.boxes.empty() && !own.boxes.empty() && saved.bytes / row_bytes_of(saved) != own.bytes / row_bytes_of(own))
-    return "has another number of rows";
+  if (have_other_rows(saved, own)) return kHasOtherRows;
   return std::nullopt;
 }
 
@@ -120,7 +131,7 @@ void share_gap_values(Rounds& rounds, const std::vector<Piece>& pieces, GapValue
 }
 
 PartFacts facts_of(const Layout& layout, SavedState& saved, GapValues& gaps) {
-  const std::vector<Piece> pieces = pieces_in(layout);
+  const std::vector<Piece> pieces = pieces_by_name(layout);
   PartFacts facts{.reach = reach_of(pieces, Reach::kGiven)};
   for (size_t index = 0; const Piece& piece : pieces) {
     const SavedPiece bytes{saved, piece};
@@ -170,7 +181,7 @@ struct GroupSums {
 class Recutter {
  public:
   Recutter(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps)
-      : rounds_(rounds), parts_(parts), pieces_(pieces_in(layout)), target_{pieces_, state}, read_(read), gaps_(gaps) {
+      : rounds_(rounds), parts_(parts), layout_(layout), pieces_(pieces_by_name(layout)), target_{pieces_, state}, read_(read), gaps_(gaps) {
     gaps_.assign(pieces_.size(), {});
   }
 
@@ -181,6 +192,7 @@ class Recutter {
       std::optional<OpenPart> part;
       const std::vector<CellBox> reaches = look_at_parts(start, part);
       if (reaches.empty()) return false;
+      if (start == 0) require_form_of(part);
       std::vector<size_t> readers;
       for (size_t reader = 0; reader < reaches.size(); ++reader) {
         const bool is_needed = are_touching(reaches[reader], own_reach_);
@@ -192,20 +204,20 @@ class Recutter {
     if (needed_.empty()) needed_.push_back(rounds_.member() % parts_);  // for what is held alike
     share_gap_values(rounds_, pieces_, gaps_);
     require_groups_alike();
+    ghosts_.share(rounds_);
     return true;
   }
 
   // Collective. Returns whether the parts were still whole.
   bool finish(bool reads_parts) {
     const auto take_part = [&](const Layout& found, SavedState saved) {
-      for (size_t index = 0; const Piece& piece : pieces_in(found)) target_.take(index++, piece, saved);
+      for (size_t index = 0; const Piece& piece : pieces_by_name(found)) target_.take(index++, piece, saved);
     };
     const auto take = [&]() -> uint8_t {
       for (const size_t part : needed_)
         if (reads_parts && !read_(part, take_part)) return false;
-      for (size_t index = 0; index < pieces_.size(); ++index)
-        if (target_.cells_taken(index) != cells_needed_by(pieces_[index].section.value()))
-          refuse_checkpoint(fmt::format("does not hold each cell of {} once", quoted(pieces_[index].name)));
+      for (size_t index = 0; index < pieces_.size(); ++index) require_whole(index);
+      ghosts_.fill_unused(target_.state());
       return true;
     };
     const auto count_damaged = [](const std::vector<uint8_t>& are_whole) {
@@ -217,6 +229,30 @@ class Recutter {
   const std::vector<Piece>& pieces() const { return pieces_; }
 
  private:
+  // Collective. A member that reads no part is dealt cells all the same. Each part fits its reader, so once every
+  // member fits the first part, every part fits every member, but for its rows.
+  void require_form_of(const std::optional<OpenPart>& first) {
+    const auto describe = [&] {
+      const Layout bare(first.value().layout->entries());
+      return Bytes(bare.preamble().begin(), bare.preamble().end());
+    };
+    const Bytes preamble = rounds_.run([] {}, describe);
+    const auto compare = [&] {
+      const Layout found = Layout::parse(preamble).value();
+      if (const auto words = obstacle_to_recut({found, parts_}, {layout_, rounds_.members()}))
+        refuse_checkpoint(*words);
+    };
+    rounds_.run(compare, [] { return Bytes(); });
+  }
+
+  void require_whole(size_t index) const {
+    const Piece& piece = pieces_[index];
+    if (target_.has_met_other_rows(index))
+      refuse_checkpoint(fmt::format("cannot be cut anew, since {} {}", quoted(piece.name), kHasOtherRows));
+    if (target_.cells_taken(index) != cells_needed_by(piece.section.value()))
+      refuse_checkpoint(fmt::format("does not hold each cell of {} once", quoted(piece.name)));
+  }
+
   // Collective. The members read one part each, from `start` on. Returns their reaches, unless any is damaged.
   std::vector<CellBox> look_at_parts(size_t start, std::optional<OpenPart>& part) {
     const size_t count = std::min(rounds_.members(), parts_ - start);
@@ -224,9 +260,9 @@ class Recutter {
       PartFacts facts{.is_damaged = 1};
       const auto use = [&](const Layout& found, SavedState saved) {
         facts = facts_of(found, saved, gaps_);
-        for (size_t index = 0; const Piece& piece : pieces_in(found)) {
+        for (size_t index = 0; const Piece& piece : pieces_by_name(found)) {
           if (piece.section && piece.section->is_of_groups()) sums_.at(index).add(*piece.section, {saved, piece});
-          ++index;
+          ghosts_.look(index++, {saved, piece});
         }
         part = {start + rounds_.member(), &found, std::move(saved)};
       };
@@ -273,12 +309,14 @@ class Recutter {
 
   Rounds& rounds_;
   const size_t parts_;
+  const Layout& layout_;
   const std::vector<Piece> pieces_;
   const CellBox own_reach_ = reach_of(pieces_, Reach::kWanted);
   RecutTarget target_;
   const ReadPart read_;
   GapValues& gaps_;
   PartFacts first_;
+  GhostSurvey ghosts_{pieces_};
   std::vector<GroupSums> sums_{pieces_.size()};
   std::vector<size_t> needed_;  // the parts that touch this member's blocks
 };
@@ -287,14 +325,26 @@ class Recutter {
 
 std::vector<Piece> pieces_in(const Layout& layout) {
   std::vector<Piece> pieces;
-  for (size_t end = 0; const Entry& entry : layout.entries()) {
-    size_t offset = std::exchange(end, end + entry.bytes);
-    for (const Section& section : entry.described()) {
-      if (section.bytes > end - offset || !section.is_sound()) break;
-      pieces.push_back({stem_of(entry), std::exchange(offset, offset + section.bytes), section.bytes, section});
-    }
-    if (offset < end) pieces.push_back({stem_of(entry), offset, end - offset});
+  for (size_t offset = 0; const Entry& entry : layout.entries())
+    add_pieces(entry, std::exchange(offset, offset + entry.bytes), pieces);
+  return pieces;
+}
+
+// Entries that share a name keep their turns. If fields do, all fields keep theirs, since those may be all that tells
+// one grid from another.
+std::vector<Piece> pieces_by_name(const Layout& layout) {
+  std::map<std::string_view, size_t> uses;
+  for (const Entry& entry : layout.entries()) ++uses[stem_of(entry)];
+  const auto shares_name = [&](const Entry& entry) { return uses.at(stem_of(entry)) > 1; };
+  const bool do_fields_share =
+      std::ranges::any_of(layout.entries(), [&](const Entry& entry) { return entry.field && shares_name(entry); });
+  std::multimap<std::string_view, std::pair<const Entry*, size_t>> sorted;
+  for (size_t offset = 0; const Entry& entry : layout.entries()) {
+    const bool keeps_turn = shares_name(entry) || (entry.field && do_fields_share);
+    sorted.emplace(keeps_turn ? "" : stem_of(entry), std::pair(&entry, std::exchange(offset, offset + entry.bytes)));
   }
+  std::vector<Piece> pieces;
+  for (const auto& [name, place] : sorted) add_pieces(*place.first, place.second, pieces);
   return pieces;
 }
 
@@ -324,13 +374,17 @@ std::optional<std::string> obstacle_to_recut(const Cut& found, const Cut& wanted
   };
   if (const std::optional<std::string> words = obstacle_in(wanted.layout)) return because(*words);
   if (found.layout.has_tail()) return because(kHasFunctions);
-  const std::vector<Piece> held = pieces_in(found.layout), kept = pieces_in(wanted.layout);
+  const std::vector<Piece> held = pieces_by_name(found.layout), kept = pieces_by_name(wanted.layout);
   for (size_t index = 0; index < std::max(held.size(), kept.size()); ++index) {
     if (index == kept.size()) return since(quoted(held[index].name), "was saved, and is not kept here");
     if (index < held.size() && !held[index].section && held[index].name != kept[index].name)
       return since(quoted(held[index].name), "was saved with no mark");
-    if (index == held.size() || held[index].name != kept[index].name)
+    if (index == held.size() || held[index].name != kept[index].name) {
+      if (index < held.size() && std::ranges::count(kept, held[index].name, &Piece::name) == 0 &&
+          std::ranges::count(held, kept[index].name, &Piece::name) > 0)
+        return since(quoted(held[index].name), "was saved, and is not kept here");
       return since(quoted(kept[index].name), "was not saved, or not in that turn");
+    }
     if (const auto words = obstacle(held[index], kept[index])) return since(quoted(kept[index].name), *words);
   }
   return std::nullopt;
@@ -352,7 +406,7 @@ bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, R
 }
 
 void fill_gaps(const Layout& layout, const GapValues& gaps, ByteSpan state) {
-  for (size_t index = 0; const Piece& piece : pieces_in(layout)) {
+  for (size_t index = 0; const Piece& piece : pieces_by_name(layout)) {
     const Bytes& value = gaps.at(index++);
     if (value.empty() || !piece.section) continue;
     for_each_gap(*piece.section, [&](size_t offset, size_t bytes) {

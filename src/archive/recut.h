@@ -4,6 +4,7 @@
 //
 // A ghost cell inside the grid gets the value of the cell that it stands for. One beyond the grid's end gets what the
 // block at that end had there. So every member gets a window on the array that a job of one rank would have.
+// recut_ghosts.h has the exception.
 #pragma once
 
 #include "archive/rounds.h"
@@ -34,6 +35,9 @@ struct Piece {
   std::optional<Section> section;
 };
 std::vector<Piece> pieces_in(const Layout& layout);
+// The same in an order that does not depend on the one in which the entries were added, as far as names tell them
+// apart. A piece's *index* in a recut is its place in this.
+std::vector<Piece> pieces_by_name(const Layout& layout);
 
 // Gives a part's layout and state to `use`, once it has found no obstacle. Returns false if the part is damaged.
 using UsePart = FunctionRef<void(const Layout&, SavedState state)>;

@@ -94,6 +94,11 @@ size_t row_bytes_of(const Section& section) {
   return cells * section.shape.cell_bytes();
 }
 
+bool have_other_rows(const Section& one, const Section& other) {
+  return !one.boxes.empty() && !other.boxes.empty() &&
+         one.bytes / row_bytes_of(one) != other.bytes / row_bytes_of(other);
+}
+
 CellBox cells_given_by(const FieldShape& found) {
   CellBox given = found.block_and_ghosts();
   for (int axis = 0; axis < kAxes; ++axis) {
@@ -158,14 +163,16 @@ void RecutTarget::take(size_t index, const Piece& found, SavedState& saved, size
     from.for_each_window([&](size_t at, ByteView bytes) { copy_bytes(bytes, to.subspan(offset + at)); });
   else if (gives_same_block(found.section.value(), own))
     take_same_block(index, found, saved);
-  else if (!has_same_block_[index])
-    taken_[index] += take_section(found.section.value(), from, own, to);
+  else if (have_other_rows(found.section.value(), own))
+    progress_[index].has_met_other_rows = true;
+  else if (!progress_[index].has_same_block)
+    progress_[index].cells += take_section(found.section.value(), from, own, to);
 }
 
 void RecutTarget::take_same_block(size_t index, const Piece& found, SavedState& saved) {
   const Section& own = pieces_.at(index).section.value();
-  if (!std::exchange(has_same_block_[index], true)) taken_[index] = 0;
-  taken_[index] += take_with_ghosts(found.section.value().shape, {saved, found}, own.shape,
+  if (!std::exchange(progress_[index].has_same_block, true)) progress_[index].cells = 0;
+  progress_[index].cells += take_with_ghosts(found.section.value().shape, {saved, found}, own.shape,
                                     state_.subspan(pieces_[index].offset, own.bytes));
 }
 

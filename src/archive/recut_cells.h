@@ -20,6 +20,8 @@ struct SavedPiece {
 // Visits the cells of one row of a section of cells, with the offset of each. Returns the row's size.
 size_t for_each_cell(const Section& section, FunctionRef<void(const Cells&, bool is_in_block, size_t offset)> visit);
 size_t row_bytes_of(const Section& section);
+// A section with no cells cannot tell.
+bool have_other_rows(const Section& one, const Section& other);
 
 // A saved array's block, with its ghost cells beyond the grid's ends.
 CellBox cells_given_by(const FieldShape& found);
@@ -42,20 +44,28 @@ std::vector<CellBox> boxes_in(ByteView bytes);
 class RecutTarget {
  public:
   RecutTarget(const std::vector<Piece>& pieces, ByteSpan state)
-      : pieces_(pieces), state_(state), taken_(pieces.size()), has_same_block_(pieces.size()) {}
+      : pieces_(pieces), state_(state), progress_(pieces.size()) {}
 
   // Takes what `found` has of the piece `index`. Bytes that are held alike go to that offset in it.
   void take(size_t index, const Piece& found, SavedState& saved, size_t offset = 0);
   // `found` is some or all of a saved array with this member's very block. That alone gives the piece its cells, so
   // that its ghost cells are as they were saved: rounded ones differ from their owners' values.
   void take_same_block(size_t index, const Piece& found, SavedState& saved);
-  int64_t cells_taken(size_t index) const { return taken_[index]; }
+  int64_t cells_taken(size_t index) const { return progress_[index].cells; }
+  // Such a section is not taken. It throws nothing, since the member must go on hearing the others.
+  bool has_met_other_rows(size_t index) const { return progress_[index].has_met_other_rows; }
+  ByteSpan state() const { return state_; }
 
  private:
+  struct Progress {
+    int64_t cells = 0;
+    bool has_same_block = false;
+    bool has_met_other_rows = false;
+  };
+
   const std::vector<Piece>& pieces_;
   ByteSpan state_;
-  std::vector<int64_t> taken_;
-  std::vector<uint8_t> has_same_block_;
+  std::vector<Progress> progress_;
 };
 
 }  // namespace halyard::archive

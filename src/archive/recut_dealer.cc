@@ -59,7 +59,7 @@ Dealer::Dealer(Rounds& rounds, Courier& courier, size_t parts, const std::vector
 void Dealer::deal(OpenPart* part, std::span<const size_t> readers, RecutTarget& target) {
   target_ = &target;
   peers_.clear();
-  const std::vector<Piece> pieces = part ? pieces_in(*part->layout) : std::vector<Piece>();
+  const std::vector<Piece> pieces = part ? pieces_by_name(*part->layout) : std::vector<Piece>();
   const CellBox given = reach_of(pieces, Reach::kGiven);
   std::vector<size_t> takers;  // this member first, so that the readers do not all begin with the same one
   for (size_t turn = 0; part && turn < reaches_.size(); ++turn)

@@ -275,6 +275,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
     const OwnWork work(session_);
     pacer_->on_save_began();
     if (is_of_a_call && !meets_for_files) files_.begin_save();  // before their copy
+    outcome_.ranks_files = ranks_files_.look(recut_vote_.is_open());
     step_in_hand_ = step;
   }
   const bool meets =
@@ -318,6 +319,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
     Unanimous position, siblings;
     SnapshotBarrier::Outcome barrier;
     uint64_t distance, choice, flush_error, first_warner, is_asked, has_closed_any, has_removed_anothers;
+    RanksFiles::Words ranks_files;
     RecutVote::Words recut;
   } vote{Unanimous(position),
          Unanimous(siblings),
@@ -329,6 +331,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
          !outcome_.is_periodic,
          files.has_closed_any,
          files.has_removed_anothers,
+         outcome_.ranks_files,
          recut_vote_.cast(storage_->layout(), files.notes, files.declared.notes)};
   messenger_.maximum(vote);
   voted.set();
@@ -345,6 +348,8 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
   registry_.choices.note(vote.choice);
   storage_->carry_choice(vote.choice);
   recut_vote_.judge_growth(vote.recut, outcome_.reason != Reason::kAgain);
+  if (vote.ranks_files.have_others_any != 0)
+    recut_vote_.add_own_file(messenger_, ranks_files_.judge(vote.ranks_files), vote.recut);
   recut_vote_.tell_launcher(vote.recut);
 
   // A commit needs every member's part, so each holds back only its own.
@@ -434,6 +439,7 @@ void Checkpoint::finish() {
     finish_save();
     stop();
     files_.finish(options_.place.names == 0);
+    ranks_files_.finish();
     if (rehearsal_) rehearsal_->look(), rehearsal_->note(kEnd);
     barrier(group());
     catch_up_->ask();

@@ -6,6 +6,7 @@
 #include "checkpoint/moves.h"
 #include "checkpoint/pacer.h"
 #include "checkpoint/placement.h"
+#include "checkpoint/ranks_files.h"
 #include "checkpoint/recut_vote.h"
 #include "checkpoint/rehearsal.h"
 #include "checkpoint/snapshot_barrier.h"
@@ -89,6 +90,7 @@ class Checkpoint {
     Reason reason = Reason::kUsual;
     bool is_periodic = false;    // neither the program nor a move has asked for it
     bool follows_cheap = false;  // the one before has skipped the directory
+    RanksFiles::Words ranks_files{};
     Storage::Saved saved;
     int flush_error = 0;  // any member's errno
     bool has_missed_barrier = false;
@@ -120,6 +122,7 @@ class Checkpoint {
   LevelWatch levels_{session_, memory_};
   LoopFiles files_{session_};
   RecutVote recut_vote_{session_};
+  RanksFiles ranks_files_{messenger_};
   halyard_checkpoint_info info_{};
 
   std::atomic<uint64_t> present_step_ = 0;

@@ -9,7 +9,7 @@ namespace halyard::checkpoint {
 
 // A file that only the first member writes is the job's own, such as a report, and stays with that member.
 RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes& notes, const DeclaredNotes& declared) {
-  if (!session_.launch().restarts || has_told_of_obstacle_) return {};
+  if (!is_open()) return {};
   const Members& members = session_.group().members();
   if (!session_.is_whole_job()) obstacle_ = "a group that is not the whole job keeps a checkpoint";
   if (has_rounded_strips()) obstacle_ = "its strips are rounded, so its result depends on the cuts";
@@ -23,11 +23,25 @@ RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes&
     if (note.owner != DeclaredNote::Owner::kThisRank) continue;
     if (note.state == DeclaredNote::State::kAdded) count(name);
     if (!note.has_digest()) continue;
-    if (members.self() != 0 && !std::exchange(has_opened, true) && obstacle_.empty())
-      obstacle_ = fmt::format("the file '{}' belongs to rank {} alone", name, members.self());
+    if (members.self() != 0 && !std::exchange(has_opened, true)) object_to_file(name);
   }
-  return {obstacle_.empty() ? 0 : ~static_cast<uint64_t>(members.self()), names != 0 && members.self() != 0, has_opened,
-          follows_lone_writer_, Unanimous(names)};
+  return {objection(), names != 0 && members.self() != 0, has_opened, follows_lone_writer_, Unanimous(names)};
+}
+
+void RecutVote::object_to_file(const std::string& name) {
+  if (obstacle_.empty())
+    obstacle_ = fmt::format("the file '{}' belongs to rank {} alone", name, session_.group().members().self());
+}
+
+uint64_t RecutVote::objection() const {
+  return obstacle_.empty() ? 0 : ~static_cast<uint64_t>(session_.group().members().self());
+}
+
+void RecutVote::add_own_file(Messenger& messenger, const std::string& name, Words& all) {
+  if (!is_open() || all.first_objector != 0 || all.have_own_files()) return;
+  if (!name.empty()) object_to_file(name);
+  all.first_objector = objection();
+  messenger.maximum(all.first_objector);
 }
 
 void RecutVote::note_growth_from_one(const archive::NotesOfParts& notes) {
@@ -47,7 +61,7 @@ void RecutVote::judge_growth(const Words& all, bool is_new_work) {
 }
 
 void RecutVote::tell_launcher(const Words& all) {
-  if (!session_.launch().restarts || has_told_of_obstacle_) return;
+  if (!is_open()) return;
   const bool have_own_files = all.have_own_files();
   has_told_of_obstacle_ = all.first_objector != 0 || have_own_files;
   if (std::exchange(has_told_of_save_, true) && !has_told_of_obstacle_) return;

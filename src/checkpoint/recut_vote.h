@@ -30,9 +30,15 @@ class RecutVote {
   void note_growth_from_one(const archive::NotesOfParts& notes);
   // Throws if they were its own, so that the job goes back. Once it has saved new work, that is too late.
   void judge_growth(const Words& all, bool is_new_work);
+  bool is_open() const { return session_.launch().restarts && !has_told_of_obstacle_; }
+  // Collective. `name` is that of a file of this member alone, or empty.
+  void add_own_file(Messenger& messenger, const std::string& name, Words& all);
   void tell_launcher(const Words& all);
 
  private:
+  void object_to_file(const std::string& name);
+  uint64_t objection() const;
+
   const Session& session_;
   std::string obstacle_;  // this member's
   bool follows_lone_writer_ = false;

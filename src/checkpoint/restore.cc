@@ -68,7 +68,7 @@ void Checkpoint::Restore::load() {
 // Collective. The members ask all that they can in one round.
 void Checkpoint::Restore::agree_on_origin() {
   const archive::Layout& found =
-      loaded_.state && loaded_.layout && loaded_.recut.empty() ? *loaded_.layout : storage_.layout();
+      loaded_.state && loaded_.layout && !loaded_.recut ? *loaded_.layout : storage_.layout();
   struct {
     uint64_t has_other_homes, has_unmarked_bytes;
     Resumption::Vote saver;
@@ -121,7 +121,7 @@ void Checkpoint::Restore::judge() {
   if (may_be_refused)
     loaded_.former_inputs =
         resumption_.judge_former_inputs(loaded_, saver_, object_.registry_.former_inputs, agreement_);
-  object_.files_.compare(agreement_, loaded_.notes, !loaded_.recut.empty(),
+  object_.files_.compare(agreement_, loaded_.notes, loaded_.recut.has_value(),
                          loaded_.label && loaded_.label->job == session_.launch().job);
   if (may_be_refused || has_files) agreement_.maximum_of_each({});
 }
@@ -132,6 +132,7 @@ void Checkpoint::Restore::take_over() {
                         session_.group().members().size() > 1 && loaded_.label &&
                         loaded_.label->job == session_.launch().job;
   if (has_grown_from_one_) object_.recut_vote_.note_growth_from_one(loaded_.notes), loaded_.is_unwritten = true;
+  if (takes_state() && loaded_.recut) object_.ranks_files_.note_recut(loaded_.notes);
   object_.levels_.on_restored(storage_.earlier_exchanges(), loaded_.step,
                               loaded_.state && loaded_.layout ? loaded_.layout->turn() : 0,
                               world_incarnation == 0 && loaded_.origin == HALYARD_ORIGIN_DIRECTORY);
@@ -157,16 +158,17 @@ void Checkpoint::Restore::take_over() {
 // What held the state is freed before the spare snapshot is made.
 void Checkpoint::Restore::take_state() {
   initial_state::note_left(object_.stored_object());
-  if (!loaded_.recut.empty()) memory_.fill_gaps(loaded_.recut, storage_.layout(), loaded_.gaps);
+  if (loaded_.recut) memory_.fill_gaps(*loaded_.recut, storage_.layout(), loaded_.gaps);
   const auto check = [&] { session_.check(); };
   ByteView& state = loaded_.state.value();
   const ByteView tail = loaded_.tail.empty() ? memory_.functions().split_from(state) : loaded_.tail;
-  if (loaded_.recut.empty() && loaded_.layout && loaded_.layout->order() == archive::Layout::Order::kAsPacked)
+  if (!loaded_.recut && loaded_.layout && loaded_.layout->order() == archive::Layout::Order::kAsPacked)
     memory_.copy_from(state, *loaded_.layout, check);
   else
     memory_.copy_from(state, check);
   memory_.functions().restore(tail);
-  loaded_.state = loaded_.recut = ByteSpan();
+  loaded_.state = ByteView();
+  loaded_.recut.reset();
   loaded_.tail = Bytes();
   loaded_.part = {};
   loaded_.buffer = {};

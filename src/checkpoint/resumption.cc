@@ -48,7 +48,7 @@ Resumption::Vote Resumption::Vote::of(const Storage::Loaded& loaded) {
 
 bool Resumption::is_beyond_doubt(const Storage::Loaded& loaded, const archive::Provenance& own,
                                  const FormerInputs& former) {
-  if (!loaded.layout || loaded.is_from_files || !loaded.recut.empty()) return false;
+  if (!loaded.layout || loaded.is_from_files || loaded.recut) return false;
   const archive::Provenance saved = loaded.layout->provenance();
   return saved.job == own.job && !archive::difference(saved.inputs, own.inputs) &&
          !former.contradicts(loaded.former_inputs);
@@ -90,7 +90,7 @@ void Resumption::judge(const Storage::Loaded& loaded, const Vote& found) {
   };
   const bool is_earlier = is_of_earlier_run(loaded, found);
   if (found.all_inputs != 0) {
-    const auto words = other_input({found.job, found.all_inputs, saved.inputs}, !loaded.recut.empty());
+    const auto words = other_input({found.job, found.all_inputs, saved.inputs}, loaded.recut.has_value());
     if (words) object_to_input(loaded, found, *words);
   }
   const bool has_no_input = are_inputs_declared_ && own_.all_inputs == 0;

@@ -1,12 +1,13 @@
 // A grid whose every cell, ghost cells included, has a value that follows from its place and the step. It checks them
 // all at each step. It runs until the file `stop` is in its folder.
 //
-//   climb FOLDER [every=STEPS] [cells=N] [rigid=unmarked|functions|files|places|group|rounded] [refuses=RANKS:HOW]
-//   [rejoin=1] [rounds_late=1] [earlier=1] [dear=1]
+//   climb FOLDER [every=STEPS] [cells=N] [rigid=unmarked|functions|files|places|snapshots|group|rounded]
+//   [refuses=RANKS:HOW] [rejoin=1] [rounds_late=1] [earlier=1] [dear=1]
 //
 // With directory=1 it saves in its folder too. With twin=CELLS it has a second grid, whose blocks are at least so
 // thick. With dear=1 the cells at both ends of x take longer, and uneven blocks take longer still.
 //
+// While a file named `shared` is there, each step writes a file that all ranks share, and with `own` one for each rank.
 // While a file named hold-MOMENT is there, the ranks wait at that moment: init, restore, steps or step.
 #include <fmt/format.h>
 #include <halyard.h>
@@ -169,6 +170,14 @@ void run_earlier_loop() {
   must(status);
 }
 
+void write_snapshots(uint64_t step) {
+  if (arguments["rigid"] == "snapshots" || exists(folder / "own"))
+    std::ofstream(folder / fmt::format("block-{}", rank)) << step;
+  if (!exists(folder / "shared")) return;
+  if (rank == 0) std::ofstream(folder / "progress") << step;
+  std::ofstream(folder / fmt::format("snapshot-{}", step / 20)) << "the same at every rank";
+}
+
 void make_steps(halyard_checkpoint checkpoint, Field& field, uint64_t& step, uint64_t& time) {
   fmt::print("{} restored {} of {} with {}x{}x{}\n", rank, step, ranks, field.block.cells[0], field.block.cells[1],
              field.block.cells[2]);
@@ -178,6 +187,7 @@ void make_steps(halyard_checkpoint checkpoint, Field& field, uint64_t& step, uin
     if (rank == 0) hold_at("step");
     must(halyard_checkpoint_step(checkpoint, step));
     field.advance();
+    write_snapshots(step);
     stops = rank == 0 && exists(folder / "stop");
     must(halyard_broadcast(HALYARD_WORLD, &stops, sizeof stops, 0));
     if (rank == 0) fmt::print("step {} of {}\n", step, ranks);

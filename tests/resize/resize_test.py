@@ -152,7 +152,8 @@ class Ranges(ResizeTest):
 class Obstacles(ResizeTest):
     def test_the_first_save_tells_and_the_job_keeps_its_shape(self) -> None:
         for kind, words in (("unmarked", "'own' is neither"), ("functions", "saved by functions"), ("group", "not the whole job"),
-                            ("files", "output-1' belongs to rank 1"), ("places", "different files"), ("rounded", "are rounded")):
+                            ("files", "output-1' belongs to rank 1"), ("places", "different files"),
+                            ("snapshots", "block-1' belongs to rank 1"), ("rounded", "are rounded")):
             with self.subTest(kind):
                 job = self.climb(f"rigid={kind}", "every=1000000", "cells=24", options=["--max-hosts", 4], ranks=3, spares=[3])
                 job.launchers[0].wait_for("the job keeps its 3 ranks on 3 hosts")
@@ -161,6 +162,21 @@ class Obstacles(ResizeTest):
                 job.await_steps(3)
                 job.end(3)
                 self.assertNotIn("restarting", job.everything_said())
+
+    def test_snapshots_that_all_ranks_share_are_none_and_own_ones_that_come_too_late_are_a_doubt(self) -> None:
+        job = self.climb("every=1000000", "cells=24", options=["--min-hosts", 2], ranks=3)
+        (job.folder / "shared").touch()
+        job.await_steps(3, 30)
+        self.resize(job, "-n", 6)
+        job.await_steps(6, 30)
+        self.resize(job, "-n", 3)
+        (job.folder / "own").touch()
+        job.await_steps(3)
+        job.power_off(2)
+        job.await_steps(2)
+        (job.folder / "stop").touch()
+        self.assertEqual(job.launchers[0].wait(), 65, job)
+        self.assertRegex(job.everything_said(), "block-1' is one rank's own")
 
     def test_rounding_after_the_loop_is_refused_unless_the_job_has_its_first_shape(self) -> None:
         for sizes in [4], [4, 3]:

@@ -506,6 +506,16 @@ std::optional<uint64_t> FileHistory::private_since(const std::string& name) cons
   return file->second.first_tick;
 }
 
+std::vector<WrittenFile> FileHistory::written_files() const {
+  std::vector<WrittenFile> written;
+  for (const std::string& name : noted_) {
+    const File& file = files_.at(name);
+    if (file.note.tick() != 0 && file.note.stamp.exists() && !file.note.has(WatchNote::kPrivate | WatchNote::kLeftOut))
+      written.push_back({name, file.note.tick() >= first_step_tick_, file.first_found.exists()});
+  }
+  return written;
+}
+
 void FileHistory::warn(const std::string& name, FileDoubt risk) {
   if (risks_.size() < kMostNotedFiles) risks_.emplace(name, risk);
 }

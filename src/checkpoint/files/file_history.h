@@ -40,6 +40,13 @@ struct HeldFile {
 // The new name gets what the old one had, so that has been read. Only the new one is replaced.
 void for_each_part_of_move(const FileEvent& move, FunctionRef<void(const FileEvent&)> visit);
 
+// One that this rank has changed, and that is there.
+struct WrittenFile {
+  std::string name;
+  bool is_of_steps = false;  // this life has changed it since its first step
+  bool was_there = false;    // before this life touched it
+};
+
 class FileHistory {
  public:
   // `machine` stands for the steady clock that times the events.
@@ -87,6 +94,8 @@ class FileHistory {
   std::optional<uint64_t> private_since(const std::string& name) const;
   // Whether skipped steps had written a file under such a name, which was still there at their save.
   bool has_lost_a_private_file() const { return has_lost_a_private_file_; }
+  // As of the latest look. Of the files that are written once, only the first are among them.
+  std::vector<WrittenFile> written_files() const;
   // The closed files that steps have added to or changed in place since the last call, which a save is to sync.
   std::set<std::string> take_updated() { return std::exchange(updated_, {}); }
   // Those that an earlier job has saved, and that this one has not found.

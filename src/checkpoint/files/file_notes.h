@@ -75,6 +75,7 @@ enum class FileDoubt : uint32_t {
   kWasPrivate,
   kLinked,
   kReadBeforeMade,
+  kBesideFormerRanks,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);

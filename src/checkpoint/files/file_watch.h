@@ -42,6 +42,7 @@ class FileWatch {
   // A rehearsal compares the files that the process has changed, wherever they lie.
   void tell_rehearsal();
 
+  std::vector<WrittenFile> written_files() const { return history_.written_files(); }
   bool was_emptied(const std::string& name);
   std::optional<Stamp> first_stamp_of(const std::string& name);
 

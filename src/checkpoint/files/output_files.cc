@@ -104,6 +104,19 @@ void OutputFiles::read_log() {
   locked([&] { watch_.take_log(); });
 }
 
+std::vector<WrittenFile> OutputFiles::written_files() {
+  const std::lock_guard lock(mutex_);
+  std::vector<WrittenFile> files = watch_.written_files();
+  std::erase_if(files, [&](const WrittenFile& file) { return doubts_.is_ignored(file.name) || is_declared(file.name); });
+  return files;
+}
+
+void OutputFiles::add_doubt(Agent& agent, const std::string& name, FileDoubt doubt) {
+  const std::lock_guard lock(mutex_);
+  doubts_.add(name, doubt);
+  announce(&agent);
+}
+
 // No history has a pipe or the standard output.
 void OutputFiles::take_doubts(const Agent& agent, const FileNotes& saved) {
   const std::lock_guard lock(mutex_);

@@ -32,6 +32,9 @@ class OutputFiles {
   void begin_watch(const Agent& agent);
   std::optional<Stamp> first_stamp_of(const std::string& name);
 
+  // The undeclared ones that matter, as of the latest save or the end of a loop.
+  std::vector<WrittenFile> written_files();
+  void add_doubt(Agent& agent, const std::string& name, FileDoubt doubt);
   void take_doubts(const Agent& agent, const FileNotes& saved);
   // `loop` stands for the checkpoint object.
   void enter_loop(Agent& agent, uint64_t loop, bool restores);

@@ -31,7 +31,8 @@ void Storage::recut_from_store(Loaded& loaded) {
   loaded.notes.clear();
   loaded.former_inputs.clear();
   loaded.buffer = PrivatePages::huge(layout_.state_bytes());
-  loaded.state = loaded.recut = loaded.buffer.span().first(layout_.state_bytes());
+  const ByteSpan state = loaded.buffer.span().first(layout_.state_bytes());
+  loaded.state = loaded.recut = state;
   Loaded part;
   PrivatePages expanded;
   const auto read = [&](size_t member, archive::UsePart use) {
@@ -49,7 +50,7 @@ void Storage::recut_from_store(Loaded& loaded) {
     return use(*part.layout, archive::SavedState(expanded.span())), true;
   };
   MessageCourier courier(session_);
-  if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps, &courier)) return;
+  if (archive::recut(rounds, loaded.members, layout_, state, read, loaded.gaps, &courier)) return;
   loaded = {.origin = HALYARD_ORIGIN_LOST,
             .count = loaded.count,
             .label = loaded.label,

@@ -45,7 +45,7 @@ class Storage {
     size_t members = 0;             // of the group that saved it
     bool needs_recut = false;       // `state` is of another cut
     bool is_sample = false;         // as in StoreAnswer
-    ByteSpan recut;                 // `state` again, if it has been cut anew and so has gaps
+    std::optional<ByteSpan> recut;  // `state` again, if it has been cut anew and so has gaps
     archive::GapValues gaps;        // for those
     PrivatePages buffer;            // may hold that
     Concerns concerns;              // alike at every member

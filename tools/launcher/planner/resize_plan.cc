@@ -51,11 +51,37 @@ std::string obstacle_to_resizing(const Situation& situation) {
   return "";
 }
 
-std::optional<Layout> lay_out_as(const Situation& situation, const Shape& shape) {
+// Adjacent machines fail together, and shards and keepers are spread by index. So the hosts keep their order, and those
+// that were given a --host-index have the order of that, round the ring from the one that has rank 0.
+void put_in_order(std::vector<Token>& holders, const Record& record) {
+  const auto sort_among_themselves = [&](const auto& takes_part, const auto& key) {
+    std::vector<const Member*> members;
+    for (const Token host : holders)
+      if (host != kNoToken && takes_part(*record.member(host))) members.push_back(record.member(host));
+    if (members.empty()) return;
+    const Member& first = *members.front();
+    std::ranges::stable_sort(members, {}, [&](const Member* member) { return key(*member, first); });
+    for (auto next = members.begin(); Token& host : holders)
+      if (host != kNoToken && takes_part(*record.member(host))) host = (*next++)->token();
+  };
+  sort_among_themselves([](const Member&) { return true; },
+                        [](const Member& each, const Member&) { return std::pair(each.index == kNoHost, each.index); });
+  sort_among_themselves([](const Member& each) { return each.applicant.asked_index != kNoHost; },
+                        [](const Member& each, const Member& first) {
+                          const HostIndex asked = each.applicant.asked_index;
+                          return std::pair(asked < first.applicant.asked_index, asked);
+                        });
+}
+
+// The host for each index of that shape, if there is room for all its ranks.
+std::optional<std::vector<Token>> holders_for(const Situation& situation, const Shape& shape) {
   Record record{.members = situation.record.members};
   record.commands = situation.record.commands;
   record.take_shape(shape);
-  return lay_out({record, situation.survey, situation.periods});
+  std::optional<Layout> layout = lay_out({record, situation.survey, situation.periods});
+  if (!layout) return std::nullopt;
+  if (shape.hosts() != situation.record.hosts) put_in_order(layout->holders, record);
+  return std::move(layout->holders);
 }
 
 HostIndex count_usable_hosts(const Situation& situation) {
@@ -88,10 +114,10 @@ std::optional<Shape> shape_in_range(const Situation& situation) {
   if (hosts == record.hosts || gains_little || std::ranges::count(record.resizing.failed, hosts) > 0)
     return std::nullopt;
   std::vector<Rank> counts(hosts, range.ranks_each);
-  const std::optional<Layout> layout = lay_out_as(situation, Shape::of(counts));
-  if (!layout) return std::nullopt;
+  const std::optional<std::vector<Token>> holders = holders_for(situation, Shape::of(counts));
+  if (!holders) return std::nullopt;
   for (HostIndex index = 0; index < hosts; ++index)
-    if (const Member* holder = record.member(layout->holders[index]); holder && holder->index != kNoHost)
+    if (const Member* holder = record.member((*holders)[index]); holder && holder->index != kNoHost)
       counts[index] = record.shape.count_of(holder->index);
   return Shape::of(counts);
 }
@@ -195,7 +221,12 @@ HostRange range_after(const ResizeRequest& wish, const Record& record) {
   return range;
 }
 
-void change_shape(Record& next, const Shape& shape, bool goes_back) {
+void change_shape(Record& next, const Shape& shape, std::span<const Token> holders, bool goes_back) {
+  if (shape.hosts() != next.hosts) {
+    for (auto& [host, member] : next.members) member.index = kNoHost;
+    for (HostIndex index = 0; index < shape.hosts(); ++index)
+      if (holders[index] != kNoToken) next.members.at(holders[index]).index = index;
+  }
   next.resizing.count += 1;
   next.resizing.has_gone_back = goes_back;
   next.resizing.most_hosts = std::max(next.resizing.most_hosts, next.hosts);
@@ -271,14 +302,16 @@ bool go_back_if_failed(const Situation& situation, const Cause& cause, bool is_l
   if (!trial || cause.kind == Cause::Kind::kMove) return false;
   const bool has_failed = may_be_fault_of_shape(record, cause) &&
                           (cause.is_programs_error() || trial->failures + 1 >= kFailuresThatEndATrial);
-  if (!(has_failed || is_last) || !record.recut.is_possible() || !lay_out_as(situation, trial->former)) return false;
+  if (!(has_failed || is_last) || !record.recut.is_possible()) return false;
+  const std::optional<std::vector<Token>> holders = holders_for(situation, trial->former);
+  if (!holders) return false;
   Resizing& resizing = next.resizing;
   resizing.answer(trial->request, fmt::format("with {}, {}; so the job has gone back to {}", record.shape.text(),
                                               cause.text, trial->former.text()));
   if (record.hosts != trial->former.hosts()) resizing.failed.push_back(record.hosts);
   resizing.range = trial->former_range;
   resizing.trial.reset();
-  change_shape(next, trial->former, true);
+  change_shape(next, trial->former, *holders, true);
   return true;
 }
 
@@ -289,7 +322,9 @@ void take_wanted_shape(const Situation& situation, const Cause& cause, Record& n
   if (!record.recut.is_possible() || !obstacle_to_resizing(situation).empty()) return;
   const Situation after{next, situation.survey, situation.periods};
   const std::optional<Shape> shape = resizing.wish ? resizing.wish->shape : shape_in_range(after);
-  if (!shape || !lay_out_as(after, *shape)) return;
+  if (!shape) return;
+  const std::optional<std::vector<Token>> holders = holders_for(after, *shape);
+  if (!holders) return;
   // The shape to go back to is the latest that has saved.
   Resizing::Trial trial = trial_of(record) ? *trial_of(record) : Resizing::Trial{record.shape, resizing.range};
   resizing.answer(trial.request, fmt::format("the job has gone on to {} before it could step", shape->text()));
@@ -298,7 +333,7 @@ void take_wanted_shape(const Situation& situation, const Cause& cause, Record& n
     resizing.trial->request = wish->id;
     resizing.range = range_after(*wish, record);
   }
-  change_shape(next, *shape, false);
+  change_shape(next, *shape, *holders, false);
 }
 
 }  // namespace halyard::launcher::record
