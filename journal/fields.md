@@ -21,7 +21,7 @@ The bad case is slabs along one axis into slabs along another, where every membe
 ## What each byte gets
 
 - **Ghost cells.** Leaving them alone is wrong for a program that exchanges at the end of its step, and for `halyard-seismic --exchange-every 2`, which computes its own. An exchange after the restore
-  misses the other time levels, and what a program writes beyond an open end. The rule is now that a member gets a window on the array of a job of one rank. It needs no knowledge of which axes wrap.
+  misses the other time levels, and what a program writes beyond an open end. The rule is now that a member gets a window on the array of a job of one rank. It needs no knowledge of which axes wrap. Ghost cells that [stand for nothing](bugs/recut-fills-unused-ghost-cells.md) came later.
 - **Padding.** Filling it like ghost cells breaks a sum over zero padding. Leaving it alone breaks a staggered grid that keeps its last face there. So it is left alone if the saved padding was all one
   value, and otherwise the checkpoint is refused. The same holds for marked cells outside the block, which were at first dropped: a program that gave local indices would have lost its traces in silence.
 - **Pointers.** An entry is matched by its name and turn, so a role stays a role. Nothing is inferred from a size or an address in C. In Python an array that is a field's own is marked without asking.

@@ -7,11 +7,10 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
+- [A recut filled ghost cells that stood for nothing](recut-fills-unused-ghost-cells.md)
 - [Undeclared files pass, or fail, at the edges of the proof](undeclared-files-at-their-edges.md)
 - [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
-- [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
 - [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
-- [A job that has shrunk loses its checkpoint with under a third of its machines](shrunk-job-loses-its-checkpoint-with-a-rack.md)
 - [Some saves by hand, and added files, can still repeat or lose a line](saves-by-hand-and-added-files.md)
 - [On a full disk, gfortran drops output that is not declared, or with a static runtime](output-on-a-disk-that-was-full.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
@@ -28,6 +27,7 @@ These can hang or end a job, or cost time:
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
 - [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)
+- [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
 - [A drain waits 10 s for a group that has finished its shot](drain-between-shots.md)
 - [The watch on files troubled right programs](watch-troubles-right-programs.md)
 - [A line that spans a save can be split](unfinished-line-at-a-save.md)
@@ -126,6 +126,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A save that 0.1 never finished makes `verify` and `export` fail for good](cut-old-save-fails-verify-and-export-for-good.md)
 - [A kill in a loop's first save makes `upgrade` fail for good, and the job is refused](upgrade-fails-for-good-after-a-cut-first-save.md)
 - [After `upgrade`, a once lost host's disk keeps two old checkpoints, and no save reaches the disks](upgraded-lost-hosts-disk-stays-full.md)
+- [A job that has shrunk loses its checkpoint with under a third of its machines](shrunk-job-loses-its-checkpoint-with-a-rack.md)
+- [A job that shrank left snapshots of two shapes](shrinking-mixed-the-ranks-snapshots.md)
+- [A recut swapped two fields, and filled traces with heap memory](recut-took-state-unchecked.md)
 - [A cut-off rank that resigns runs on beside its successor](resigned-rank-outlives-a-cut.md)
 - [A cut-off rank that sent no bad news was never stopped](exec-behind-a-cut-is-never-stopped.md)
 - [Two hosts that were cut apart ended with their relay](draining-the-relay-ends-the-job.md)

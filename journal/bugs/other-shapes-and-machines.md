@@ -6,15 +6,6 @@
 
 Each script is [an expected failure](../../tests/open/README.md), `known_bug.NAME`, unless its row says otherwise.
 
-## Lost data, a wrong result or a false success
-
-| Test | How it shows | Cause |
-|---|---|---|
-| [`growing-swaps-two-fields`](../../tests/open/shapes/growing-swaps-two-fields.py) | No fault. A program takes its fields' names from a Python `set`, so the order of its entries differs between processes, which restarts allow. `halyard resize -n 4` succeeds, and on some new ranks the two fields are swapped: means of 929 and 271 for 1200 and 0, with status 0 and no word (4 of 13 jobs with a random order, and 3 of 3 with the script's fixed one). A range that takes in a spare whose order differs, as that of `os.listdir` may, does the same. The known issue says only that such a resizing fails. | A member is checked only against the parts that it reads itself (src/checkpoint/storage/storage.cc:296). A rank beyond the old size reads none (storage.cc:267), and takes the dealer's excerpts by their index, with no name (src/archive/recut_cells.cc:153, recut_dealer.cc `take_excerpt`). Read. |
-| [`longer-traces-resume-as-garbage`](../../tests/open/shapes/longer-traces-resume-as-garbage.py) | No fault. Traces have a row for each step, and `mark_cells`. The user raises the number of steps, and resumes from `--checkpoint-dir`. On the same 4 ranks that is refused. On 6 it is accepted, and the new rows hold heap memory, such as 2.2e131, with status 0 (4 of 4). With fewer rows, an array of several components comes back shifted. | The rows are compared only if both the part and its *reader* have cells (src/archive/recut.cc:46). The member that gets the cells never compares, and `take_rows` reads beyond the excerpt (recut_cells.cc:36; `take_cells` likewise). A check of names alone would not cure it. Read. |
-| [`resize-fills-unused-ghost-cells`](../../tests/open/shapes/resize-fills-unused-ghost-cells.py) | A count for each cell is kept in `grid.zeros(ghost=1)` with `mark_field`, is never exchanged, and is added up by `hits.sum()`. Calm runs on 1, 4 and 6 ranks all print 188153. After `halyard resize -n 6`, or after a range has lost a host, the job prints 197511 to 212440, with status 0 (3 of 3). | A recut gives every inner ghost cell its owner's value (src/archive/recut_cells.cc:29), even if all the saved ones were zero and unlike their owners. checkpoint.h says so in one line, but no rule or guide warns of it. Padding is guarded against just this (recut.cc `value_of_gaps`). Read. |
-| [`shrinking-mixes-the-ranks-snapshots`](../../tests/open/shapes/shrinking-mixes-the-ranks-snapshots.py) | Each rank writes its block to `snap-STEP-RANK.npz`. A job with a range loses one of four hosts, and shrinks. The repeated steps then have three new files and rank 3's old one: 3,600 cells for a grid of 2,880, with status 0 and no warning (2 of 2). A crash while `halyard resize` is pending does the same. | The vote passes over files that steps write and close (src/checkpoint/recut_vote.cc:20), and nothing names a former rank's file of that kind. Read. |
-
 ## A job hangs, ends or is refused
 
 | Test | How it shows | Cause |
