@@ -59,6 +59,20 @@ std::optional<std::string> obstacle(const Piece& found, const Piece& wanted) {
   return std::nullopt;
 }
 
+std::string difference_in_names(const std::vector<Piece>& held, const std::vector<Piece>& kept) {
+  const auto first_of_only = [](const std::vector<Piece>& one, const std::vector<Piece>& other) {
+    return std::ranges::find_if(one, [&](const Piece& each) {
+      return std::ranges::count(one, each.name, &Piece::name) > std::ranges::count(other, each.name, &Piece::name);
+    });
+  };
+  const auto old = first_of_only(held, kept), added = first_of_only(kept, held);
+  if (added == kept.end())
+    return old == held.end() ? "entries of one name have been added in another order"
+                             : quoted(old->name) + " was saved, and is not kept here";
+  if (old != held.end() && !old->section) return quoted(old->name) + " was saved with no mark";
+  return quoted(added->name) + " was not saved";
+}
+
 int64_t cells_needed_by(const Section& section) {
   if (section.is_array()) return section.shape.block_and_ghosts().count();
   int64_t cells = 0;
@@ -192,7 +206,7 @@ class Recutter {
       std::optional<OpenPart> part;
       const std::vector<CellBox> reaches = look_at_parts(start, part);
       if (reaches.empty()) return false;
-      if (start == 0) require_form_of(part);
+      if (start == 0) require_form_of_first_part();
       std::vector<size_t> readers;
       for (size_t reader = 0; reader < reaches.size(); ++reader) {
         const bool is_needed = are_touching(reaches[reader], own_reach_);
@@ -231,11 +245,8 @@ class Recutter {
  private:
   // Collective. A member that reads no part is dealt cells all the same. Each part fits its reader, so once every
   // member fits the first part, every part fits every member, but for its rows.
-  void require_form_of(const std::optional<OpenPart>& first) {
-    const auto describe = [&] {
-      const Layout bare(first.value().layout->entries());
-      return Bytes(bare.preamble().begin(), bare.preamble().end());
-    };
+  void require_form_of_first_part() {
+    const auto describe = [&] { return Bytes(first_form_.preamble().begin(), first_form_.preamble().end()); };
     const Bytes preamble = rounds_.run([] {}, describe);
     const auto compare = [&] {
       const Layout found = Layout::parse(preamble).value();
@@ -264,6 +275,7 @@ class Recutter {
           if (piece.section && piece.section->is_of_groups()) sums_.at(index).add(*piece.section, {saved, piece});
           ghosts_.look(index++, {saved, piece});
         }
+        if (start + rounds_.member() == 0) first_form_ = Layout(found.entries());
         part = {start + rounds_.member(), &found, std::move(saved)};
       };
       if (rounds_.member() < count) read_(start + rounds_.member(), use);
@@ -315,7 +327,8 @@ class Recutter {
   RecutTarget target_;
   const ReadPart read_;
   GapValues& gaps_;
-  PartFacts first_;
+  PartFacts first_;  // these two are of the first part, at member 0
+  Layout first_form_;
   GhostSurvey ghosts_{pieces_};
   std::vector<GroupSums> sums_{pieces_.size()};
   std::vector<size_t> needed_;  // the parts that touch this member's blocks
@@ -369,25 +382,16 @@ std::optional<std::string> obstacle_to_recut(const Cut& found, const Cut& wanted
     return fmt::format("{}; it cannot be cut anew, since {}", difference(found, wanted).value_or("has other blocks"),
                        words);
   };
-  const auto since = [&](const std::string& name, std::string_view words) {
-    return because(fmt::format("{} {}", name, words));
-  };
   if (const std::optional<std::string> words = obstacle_in(wanted.layout)) return because(*words);
   if (found.layout.has_tail()) return because(kHasFunctions);
   const std::vector<Piece> held = pieces_by_name(found.layout), kept = pieces_by_name(wanted.layout);
-  for (size_t index = 0; index < std::max(held.size(), kept.size()); ++index) {
-    if (index == kept.size()) return since(quoted(held[index].name), "was saved, and is not kept here");
-    if (index < held.size() && !held[index].section && held[index].name != kept[index].name)
-      return since(quoted(held[index].name), "was saved with no mark");
-    if (index == held.size() || held[index].name != kept[index].name) {
-      if (index < held.size() && std::ranges::count(kept, held[index].name, &Piece::name) == 0 &&
-          std::ranges::count(held, kept[index].name, &Piece::name) > 0)
-        return since(quoted(held[index].name), "was saved, and is not kept here");
-      return since(quoted(kept[index].name), "was not saved, or not in that turn");
-    }
-    if (const auto words = obstacle(held[index], kept[index])) return since(quoted(kept[index].name), *words);
-  }
-  return std::nullopt;
+  if (!std::ranges::equal(held, kept, {}, &Piece::name, &Piece::name))
+    return because(difference_in_names(pieces_in(found.layout), pieces_in(wanted.layout)));
+  std::multimap<size_t, std::string> obstacles;  // the first in the program's own order is named
+  for (size_t index = 0; index < kept.size(); ++index)
+    if (const auto words = obstacle(held[index], kept[index]))
+      obstacles.emplace(kept[index].offset, fmt::format("{} {}", quoted(kept[index].name), *words));
+  return obstacles.empty() ? std::nullopt : std::optional(because(obstacles.begin()->second));
 }
 
 void refuse_checkpoint(std::string_view words) {
