@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <link.h>
+#include <sys/sysinfo.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #include <fstream>
@@ -32,16 +33,43 @@ std::optional<uint64_t> read_number(const std::string& path, std::string_view ke
   return std::nullopt;
 }
 
-// What is left under the limit of a control group, counting the page cache that could be dropped as free.
-uint64_t room_in(const std::string& folder, const char* limit_file, const char* usage_file, const std::string& prefix) {
-  const std::optional<uint64_t> limit = read_number(folder + limit_file);
+// With no figure for what is available, as where /proc shows only processes, all that may be free counts.
+uint64_t free_on_machine() {
+  if (const std::optional<uint64_t> available = read_number("/proc/meminfo", "MemAvailable:")) return *available * kKiB;
+  struct sysinfo facts {};
+  return sysinfo(&facts) == 0 ? uint64_t{facts.totalram - facts.sharedram} * facts.mem_unit : UINT64_MAX;
+}
+
+// These give what is left under the limit of a control group. The caches that the kernel would drop count as free.
+uint64_t room_under(uint64_t limit, uint64_t usage, uint64_t caches) {
+  return limit - std::min(limit, usage - std::min(usage, caches));
+}
+
+uint64_t sum_in_statistics(const std::string& folder, std::initializer_list<const char*> keys) {
+  uint64_t sum = 0;
+  for (const char* key : keys) sum += read_number(folder + "/memory.stat", key).value_or(0);
+  return sum;
+}
+
+uint64_t room_in_version_2(const std::string& folder) {
+  const std::optional<uint64_t> limit = read_number(folder + "/memory.max");
   if (!limit) return UINT64_MAX;
-  const uint64_t usage = read_number(folder + usage_file).value_or(0);
-  uint64_t cache = 0;
-  for (const char* key : {"active_file", "inactive_file"})
-    cache += read_number(folder + "/memory.stat", prefix + key).value_or(0);
-  const uint64_t needed = usage - std::min(usage, cache);
-  return *limit - std::min(*limit, needed);
+  return room_under(*limit, read_number(folder + "/memory.current").value_or(0),
+                    sum_in_statistics(folder, {"active_file", "inactive_file", "slab_reclaimable"}));
+}
+
+// The limit may be that of a group above, which a container cannot see. Only the machine says how much of the kernel's
+// memory can be dropped.
+uint64_t room_in_version_1(const std::string& folder) {
+  const std::optional<uint64_t> own_limit = read_number(folder + "/memory.limit_in_bytes");
+  if (!own_limit) return UINT64_MAX;
+  const uint64_t limit = read_number(folder + "/memory.stat", "hierarchical_memory_limit").value_or(*own_limit);
+  if (limit > UINT64_MAX / 4) return UINT64_MAX;  // it has none
+  uint64_t slabs = read_number(folder + "/memory.kmem.usage_in_bytes").value_or(0);
+  if (const std::optional<uint64_t> all = read_number("/proc/meminfo", "SReclaimable:"))
+    slabs = std::min(slabs, *all * kKiB);
+  return room_under(limit, read_number(folder + "/memory.usage_in_bytes").value_or(0),
+                    slabs + sum_in_statistics(folder, {"total_active_file", "total_inactive_file"}));
 }
 
 }  // namespace
@@ -162,15 +190,14 @@ bool is_under_valgrind() {
 
 // A container or a Slurm step may have far less than the machine. The limit may be set on any ancestor of its group.
 uint64_t free_memory() {
-  uint64_t free = read_number("/proc/meminfo", "MemAvailable:").value_or(0) * kKiB;
+  uint64_t free = free_on_machine();
   std::ifstream groups("/proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     const bool version_2 = line.starts_with("0::");
     if (!version_2 && line.find(":memory:") == std::string::npos) continue;
     for (std::string path = line.substr(line.find(':', line.find(':') + 1) + 1);; path.resize(path.rfind('/'))) {
-      free = std::min(free, version_2 ? room_in("/sys/fs/cgroup" + path, "/memory.max", "/memory.current", "")
-                                      : room_in("/sys/fs/cgroup/memory" + path, "/memory.limit_in_bytes",
-                                                "/memory.usage_in_bytes", "total_"));
+      free = std::min(free, version_2 ? room_in_version_2("/sys/fs/cgroup" + path)
+                                      : room_in_version_1("/sys/fs/cgroup/memory" + path));
       if (path.find('/') == std::string::npos) break;
     }
   }
