@@ -8,6 +8,10 @@ CTEST_FLAGS ?=
 OTHER_BUILDS ?=
 SOURCES = $(shell git ls-files '*.c' '*.cc' '*.h')
 PYTHON_SOURCES = $(sort $(shell git ls-files '*.py'; git grep -lE '^.!/usr/bin/(env )?python3$$' -- ':!*.md'))
+# As the shell needs them. Not every shell expands the ~ of PREFIX=~/.local.
+quoted = '$(subst ','\'',$(1))'
+FULL_PREFIX = $(if $(filter ~ ~/%,$(firstword $(PREFIX))),$(HOME)$(patsubst ~%,%,$(PREFIX)),$(PREFIX))
+INSTALL_FOLDER = $(call quoted,$(DESTDIR)$(FULL_PREFIX))
 
 .PHONY: all setup demo inversion test-programs test test-quick install docs deb archive release format check-format lint tidy clean
 
@@ -49,10 +53,10 @@ test-quick: test-programs
 	@scripts/run-tests $(BUILD) --only tests/quick-tier.txt --cores $(JOBS) $(CTEST_FLAGS)
 
 install: all
-	@mkdir -p $(DESTDIR)$(PREFIX) 2>/dev/null && test -w $(DESTDIR)$(PREFIX) || \
-	  { echo "Cannot write to $(PREFIX). Use sudo, or: make install PREFIX=~/.local" >&2; false; }
-	@cmake --install $(BUILD) --prefix $(PREFIX) >$(BUILD)/install.log
-	@scripts/say-how-to-use $(PREFIX) $(BUILD)/install_manifest.txt
+	@mkdir -p $(INSTALL_FOLDER) 2>/dev/null && test -w $(INSTALL_FOLDER) || \
+	  { echo "Cannot write to "$(INSTALL_FOLDER)". Use sudo, or: make install PREFIX=~/.local" >&2; false; }
+	@cmake --install $(BUILD) --prefix $(call quoted,$(FULL_PREFIX)) >$(BUILD)/install.log
+	@scripts/say-how-to-use $(call quoted,$(FULL_PREFIX)) $(BUILD)/install_manifest.txt
 
 docs: all
 	@scripts/install-packages docs

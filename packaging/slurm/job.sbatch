@@ -52,8 +52,9 @@ task='[ "$JOB_HOSTS" -gt 1 ] || [ "$SLURM_PROCID" = 0 ] || exit 0
       while again=; wait $!; status=$?; [ "$again" ]; do :; done
       grep -q "^[0-9.]* succeeded$" "$events" && touch "$JOB_SUCCEEDED"
       rm -f "$events"; exit $status'
-# srun runs in the background, because bash takes a trap only between commands.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none sh -c "$task" task \
+# srun runs in the background, because bash takes a trap only between commands. Without --export it would do as sbatch
+# was told, and might pass on none of the variables above.
+srun --export=ALL --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none sh -c "$task" task \
   -n $((hosts * ranks_per_node)) --hosts $hosts --restarts "$restarts" -- "$@" &
 wait
 
