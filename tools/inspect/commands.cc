@@ -127,15 +127,25 @@ Survey await_stall(Surveyor& surveyor, Duration limit) {
   const Time began = now();
   std::set<Rank> stopped;
   std::optional<std::pair<Survey, SlowStep>> under_way;  // in case the job ends, or restarts, before the step does
+  size_t unseen_hosts = SIZE_MAX;                        // at the latest look
+  Time fell_silent = kLongAgo;
   const auto explain = [&](Survey& survey, const SlowStep& slow) {
-    fmt::print("{}\n{}\n", account(slow), account(find_origin(survey, slow, stopped), survey));
+    const Origin origin = find_origin(survey, slow, stopped);
+    const bool is_of_silent_host =
+        origin.evidence == Origin::Evidence::kBehind && !survey.unseen.empty() && fell_silent != kLongAgo;
+    fmt::print("{}\n{}\n", account(slow),
+               is_of_silent_host ? "the stall probably began where " + account(survey.unseen.front())
+                                 : account(origin, survey));
     return std::move(survey);
   };
   fmt::print(stderr, "halyard: waiting for a step that is slower than {}\n", duration_text(limit));
-  for (Time asked = began, seen = began;;
-       std::this_thread::sleep_for(std::max(kLookForStalls, kRestAfterLook * (now() - asked)))) {
-    asked = now();
-    Survey survey = surveyor.take(Detail::kSpans);
+  Duration rest = kLookForStalls;
+  for (Time seen = began;; std::this_thread::sleep_for(rest)) {
+    const Time asked = now();
+    // Once a host has fallen silent, each look may be the last before a restart.
+    Survey survey = surveyor.take(now() < fell_silent + kForEndOfStall ? Detail::kEvents : Detail::kSpans);
+    if (survey.unseen.size() > std::exchange(unseen_hosts, survey.unseen.size())) fell_silent = asked;
+    if (asked > fell_silent + kForEndOfStall) rest = std::max(kLookForStalls, kRestAfterLook * (now() - asked));
     bool is_any_stopped = false;
     for (const std::optional<Snapshot>& rank : survey.ranks)
       if (rank && rank->halted() && rank->condition != Condition::kOut)
@@ -147,7 +157,7 @@ Survey await_stall(Surveyor& surveyor, Duration limit) {
       const std::optional<SlowStep> again = find_slow_step(whole, limit, now() - began);
       return again && count_ranks(whole) >= count_ranks(survey) ? explain(whole, *again) : explain(survey, *slow);
     }
-    if (under_way && count_ranks(survey) < count_ranks(under_way->first))
+    if (under_way && (count_ranks(survey) < count_ranks(under_way->first) || survey.job != under_way->first.job))
       return explain(under_way->first, under_way->second);
     if (count_ranks(survey) > 0) seen = asked;
     if (!slow && !is_any_stopped) stopped.clear();
