@@ -46,6 +46,8 @@ bool is_block_fact(const Entry& entry) { return entry.bytes == 0 && entry.name.s
 // which a restart skips, contradicts nothing.
 std::optional<std::string> difference_as_packed(const Layout& found, const Layout& wanted) {
   std::vector<Entry> held = found.entries(), kept = wanted.entries();
+  for (std::vector<Entry>* entries : {&held, &kept})
+    std::erase_if(*entries, [](const Entry& entry) { return entry.bytes == 0 && entry.name.starts_with(kShapeFact); });
   const std::vector<std::string> then = found.blocks(), present = wanted.blocks();
   const bool is_all_marked = !found.has_unmarked_bytes() && !wanted.has_unmarked_bytes();
   if (is_all_marked || std::ranges::includes(then, present) || std::ranges::includes(present, then))

@@ -70,6 +70,8 @@ struct Section {
 
 // An entry of no bytes whose name begins so says which block the member has in one of its grids.
 constexpr std::string_view kBlockFact = "a grid's block of ";
+// One whose name begins so gives the shape to which the job had been resized: see checkpoint/saved_shape.h.
+constexpr std::string_view kShapeFact = "the job's shape of ";
 // One whose name begins so stands for state that functions save, in the tail.
 constexpr std::string_view kFunctionsFact = "the functions of ";
 

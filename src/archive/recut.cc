@@ -195,7 +195,13 @@ struct GroupSums {
 class Recutter {
  public:
   Recutter(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps)
-      : rounds_(rounds), parts_(parts), layout_(layout), pieces_(pieces_by_name(layout)), target_{pieces_, state}, read_(read), gaps_(gaps) {
+      : rounds_(rounds),
+        parts_(parts),
+        layout_(layout),
+        pieces_(pieces_by_name(layout)),
+        target_{pieces_, state},
+        read_(read),
+        gaps_(gaps) {
     gaps_.assign(pieces_.size(), {});
   }
 

@@ -173,7 +173,7 @@ void RecutTarget::take_same_block(size_t index, const Piece& found, SavedState& 
   const Section& own = pieces_.at(index).section.value();
   if (!std::exchange(progress_[index].has_same_block, true)) progress_[index].cells = 0;
   progress_[index].cells += take_with_ghosts(found.section.value().shape, {saved, found}, own.shape,
-                                    state_.subspan(pieces_[index].offset, own.bytes));
+                                             state_.subspan(pieces_[index].offset, own.bytes));
 }
 
 }  // namespace halyard::archive

@@ -43,8 +43,8 @@ void for_each_run(const FieldShape& shape, FunctionRef<bool(Zone, size_t offset,
   };
   const auto visit_row = [&, axis = inner] {
     if (!crosses(block)) return run(Zone::kGhosts, all.low[axis], all.high[axis]);
-    const auto [low, high] = crosses(core) ? std::pair(core.low[axis], core.high[axis])
-                                           : std::pair(block.high[axis], block.high[axis]);
+    const auto [low, high] =
+        crosses(core) ? std::pair(core.low[axis], core.high[axis]) : std::pair(block.high[axis], block.high[axis]);
     return run(Zone::kGhosts, all.low[axis], block.low[axis]) && run(Zone::kEdges, block.low[axis], low) &&
            run(Zone::kEdges, high, block.high[axis]) && run(Zone::kGhosts, block.high[axis], all.high[axis]);
   };

@@ -1,5 +1,5 @@
-// Finds the arrays whose ghost cells stand for nothing, such as a count that is never exchanged. If all those inside the
-// grid held one value, and the cells next to a cut did not, then the program either leaves them alone or fills them
+// Finds the arrays whose ghost cells stand for nothing, such as a count that is never exchanged. If all those inside
+// the grid held one value, and the cells next to a cut did not, then the program either leaves them alone or fills them
 // before it reads them. Either way that value is right for them on any blocks.
 #pragma once
 

@@ -83,7 +83,7 @@ class SharedDirectory {
   // Whether that state has been cut anew, and so has gaps. See recut.h.
   bool has_recut() const;
   const GapValues& gaps() const;
-  // The layout with which it was saved, or that of one of the parts from which it was cut.
+  // The layout with which it was saved, or that of one of the parts from which it was cut, or which was refused.
   const Layout& restored_layout() const;
   const NotesOfParts& restored_notes() const;
   // Of the parts that those notes are of, and of any other that this member has read.

@@ -44,10 +44,12 @@ namespace halyard {
   X(saving_waited_ns, "the part of saving_ns that is in waited_ns too")                           \
   X(saved_step, "the step of the latest checkpoint that this process has seen saved")             \
   X(saved_ns, "the monotonic clock when it saw that")                                             \
-  X(open_loops, "checkpoint objects that have been restored, and have not yet ended")             \
+  X(open_loops, "checkpoint objects that are in a loop or have stepped, and have not yet ended")  \
   X(loop_members, "the number of members of the latest of those")                                 \
   X(loop_group, "a number that names those members")                                              \
   X(checkpoint_work, "saves and restores under way that need nothing more of any rank's program") \
+  X(programs_work, "those that are waiting for the program's files or functions")                 \
+  X(programs_work_done, "the pieces of such work that have been done")                            \
   X(verdicts, "failures that this process has learnt of")                                         \
   X(clock_ns, "the monotonic clock when this process last noted it, as it does at every heartbeat")
 

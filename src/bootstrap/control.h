@@ -54,7 +54,8 @@ struct Report {
     kMustNotRestart,  // it is being told of a mistake that a restart could hide, so its exit with an error is final
     kWrongLevels,     // its time levels have been refused, which breaks its group; a restart could hide that too
     kDirectoryStalled,  // a shared directory does not answer it, and does answer another member
-    kRestoreRefused,    // a checkpoint does not fit, which ends a shape that is on trial
+    kRestoreRefused,    // a checkpoint does not fit, which ends a shape that is on trial; it may carry the ShapeWords
+                        // of the job that saved it
     kRecut,  // ahead of a save: a `step` of 1 says that no other shape can go on from it, and it carries a file with
              // why
     kGridTakesCuts,  // it has made one that would, whose digest_of_grid_size is in `step`

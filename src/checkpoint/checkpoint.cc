@@ -10,6 +10,7 @@
 #include "checkpoint/files/output.h"
 #include "checkpoint/identity_vote.h"
 #include "checkpoint/restore.h"
+#include "checkpoint/saved_shape.h"
 #include "checkpoint/session/agreement.h"
 #include "checkpoint/session/own_work.h"
 #include "checkpoint/state/initial_state.h"
@@ -85,7 +86,8 @@ uint64_t Checkpoint::restore(Use use) try {
   return present_step_;
 } catch (const Error& error) {
   if (error.status() == HALYARD_MISMATCH)
-    session_.agent().bootstrap().report({.kind = Report::Kind::kRestoreRefused}, {});
+    session_.agent().bootstrap().report({.kind = Report::Kind::kRestoreRefused},
+                                        storage_ && !session_.is_broken() ? shape_named_by(storage_->misfit()) : Fd());
   if (error.status() != HALYARD_NO_CHECKPOINT && error.status() != HALYARD_PEER_FAILED) {
     files_.put_back();
     if (storage_) storage_->withdraw_ask();
@@ -137,6 +139,7 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     std::vector<archive::Entry> entries = memory_.entries();
     if (!ignores_blocks_)
       for (const std::string& block : describe_blocks_()) entries.push_back({.name = block});
+    add_shape_fact(session_, entries);
     const archive::Layout layout(std::move(entries), archive::Layout::Order::kAsPacked,
                                  registry_.placement.homes(agent));
     storage = std::make_unique<Storage>(messenger_, options_, layout);
@@ -274,8 +277,9 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
   if (reason != Reason::kLook) {
     const OwnWork work(session_);
     pacer_->on_save_began();
+    seat_->note_save();
     if (is_of_a_call && !meets_for_files) files_.begin_save();  // before their copy
-    outcome_.ranks_files = ranks_files_.look(recut_vote_.is_open());
+    if (!meets_for_files) outcome_.ranks_files = ranks_files_.look(recut_vote_.is_open());
     step_in_hand_ = step;
   }
   const bool meets =
@@ -302,6 +306,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
     if (meets_for_files) {
       const OwnWork work(session_);
       files_.begin_save(true);
+      outcome_.ranks_files = ranks_files_.look(recut_vote_.is_open());
     }
     if (rehearsal_ && is_symmetric_ && have_all_come) rehearsal_->look();
     if (reason != Reason::kLook && (have_all_come || !is_symmetric_)) copy_time_ = copy_state();
@@ -313,7 +318,10 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
   const SnapshotBarrier::Outcome met = meets ? barrier_->meet() : SnapshotBarrier::Outcome();
   catch_up_->join();
   FileSave& files = files_.save();
-  if (const OwnWork work(session_); outcome_.reason != Reason::kLook) files.complete([&] { session_.check(); });
+  if (const OwnWork work(session_); outcome_.reason != Reason::kLook) {
+    const ProgramsWork syncing(session_);
+    files.complete([&] { syncing.note_progress(); });
+  }
   const uint64_t warner = files.warning.empty() ? 0 : ~static_cast<uint64_t>(group().members().self());
   struct {
     Unanimous position, siblings;

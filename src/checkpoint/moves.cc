@@ -42,13 +42,15 @@ Moves::Seat::Seat(Moves& moves, const Session& session, const std::atomic<bool>&
                                                          .previous_call = tick,
                                                          .latest_call = tick,
                                                          .is_stepped = is_loop});
-  session.agent().counters().open_loops.change(1);
+  self_->is_loop = is_loop;
+  self_->made_at = tick;
+  if (is_loop) session.agent().counters().open_loops.change(1);
   show_group_of(session);
 }
 
 Moves::Seat::~Seat() {
   const std::lock_guard lock(moves_.mutex_);
-  self_->session->agent().counters().open_loops.change(-1);
+  if (self_->is_stepped) self_->session->agent().counters().open_loops.change(-1);
   moves_.objects_.erase(self_);
   if (!moves_.objects_.empty()) show_group_of(*moves_.objects_.back().session);
 }
@@ -58,7 +60,13 @@ uint64_t Moves::Seat::count_call(uint64_t step, bool is_step) {
   self_->caller = std::this_thread::get_id();
   self_->previous_call = std::exchange(self_->latest_call, ++moves_.ticks_);
   if (self_->calls++ == 0) self_->first_call = self_->latest_call;
-  self_->is_stepped |= is_step;
+  if (is_step && !std::exchange(self_->is_stepped, true)) self_->session->agent().counters().open_loops.change(1);
+  self_->has_unsaved_steps |= self_->calls > 1;
+  if (self_->is_loop) {
+    const Time called_at = coarse_now();
+    if (self_->calls > 1) self_->step_time = called_at - self_->called_at;
+    self_->called_at = called_at;
+  }
   self_->saved_by_hand = is_step ? std::nullopt : std::optional(step);
   is_new_step_ = std::exchange(step_, step) != step;
   self_->is_awaited = false;
@@ -73,6 +81,17 @@ bool Moves::Seat::is_beside(const Object& other) const {
 
 bool Moves::Seat::is_sibling(const Object& other) const {
   return other.calls > 0 && other.latest_call > self_->previous_call && is_beside(other);
+}
+
+// The time is one that has been noted, so that the answer stays the same from a save's start to its end.
+bool Moves::Seat::is_worth_awaiting(const Object& outer) const {
+  return outer.is_loop && outer.has_unsaved_steps && outer.latest_call < self_->made_at && is_beside(outer) &&
+         outer.step_time < self_->session->agent().settings().startup_timeout / 2;
+}
+
+void Moves::Seat::note_save() {
+  const std::lock_guard lock(moves_.mutex_);
+  self_->has_unsaved_steps = false;
 }
 
 // A sibling that is only saved by hand may never be called again. Before the first round there are no siblings yet, and
@@ -99,8 +118,10 @@ bool Moves::Seat::is_to_follow(const Object& other, uint64_t move) const {
 uint64_t Moves::Seat::digest_of_siblings(uint64_t move) const {
   const std::lock_guard lock(moves_.mutex_);
   uint64_t digest = 0;
-  for (const Object& other : moves_.objects_)
+  for (const Object& other : moves_.objects_) {
     if (is_sibling(other)) digest = mix(digest, other.session->identity(), other.calls, is_to_follow(other, move));
+    if (is_worth_awaiting(other)) digest = mix(digest, other.session->identity(), other.calls);
+  }
   return digest;
 }
 
@@ -110,7 +131,10 @@ void Moves::Seat::on_saved(uint64_t move, bool enlists_siblings) {
   have_same_siblings_ = enlists_siblings;
   has_yielded_ = false;
   for (Object& other : moves_.objects_) {
-    if (enlists_siblings && is_to_follow(other, move)) {
+    if (enlists_siblings && is_worth_awaiting(other)) {
+      other.enlisted_for = move;
+      is_due_ = false;
+    } else if (enlists_siblings && is_to_follow(other, move)) {
       other.enlisted_for = self_->enlisted_for = move;
       other.is_follower = other.is_awaited = true;
     } else if (self_->saved_for == move && follows_in_ != move && is_beside(other)) {

@@ -4,6 +4,9 @@
 // for the same members, its *siblings*, only the first takes an order to move. It enlists the rest, which save in the
 // same round of the program's loop, and the last of them stands still. If one is not called in that round, the first
 // saves again, and so begins another. Who saves at which call depends only on what the members have compared.
+//
+// A loop cannot save within its step. So if one around the object has steps to lose, and its steps are short, the
+// object saves and goes on, and that loop saves and stands still at its next call.
 #pragma once
 
 #include <list>
@@ -28,6 +31,11 @@ class Moves {
     bool is_follower = false;                 // a sibling has enlisted it, and not the object itself
     bool is_awaited = false;                  // in the present round
     std::optional<uint64_t> saved_by_hand{};  // the step of its latest call, if that was a save
+    bool is_loop = false;                     // of halyard_checkpoint_loop, so its end is known
+    bool has_unsaved_steps = false;
+    uint64_t made_at = 0;  // a tick
+    Time called_at{};
+    Duration step_time{};  // the latest
   };
 
  public:
@@ -40,6 +48,7 @@ class Moves {
 
     // At each call, as the Pacer counts them. Returns the move for which the object has been enlisted, or 0.
     uint64_t count_call(uint64_t step, bool is_step);
+    void note_save();
     // Any thread may ask.
     bool leads() const;
     // Siblings may be enlisted only if this is the same at every member.
@@ -53,6 +62,7 @@ class Moves {
     bool is_beside(const Object& other) const;  // with the same thread and members
     bool is_sibling(const Object& other) const;
     bool is_to_follow(const Object& other, uint64_t move) const;
+    bool is_worth_awaiting(const Object& outer) const;
     bool awaits_a_save() const;
 
     Moves& moves_;

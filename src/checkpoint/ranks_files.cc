@@ -14,7 +14,8 @@ uint64_t key_of_file(const WrittenFile& file) { return digest(std::as_bytes(std:
 // Collective. They are sorted.
 std::vector<uint64_t> keys_of_first_member(Messenger& messenger, const std::vector<WrittenFile>& own) {
   std::vector<uint64_t> keys;
-  if (messenger.session().group().members().self() == 0) std::ranges::transform(own, std::back_inserter(keys), key_of_file);
+  if (messenger.session().group().members().self() == 0)
+    std::ranges::transform(own, std::back_inserter(keys), key_of_file);
   const ByteView listed = std::as_bytes(std::span(keys));
   Bytes bytes(listed.begin(), listed.end());
   messenger.collect(bytes, [](Bytes& all, ByteView more) { all.insert(all.end(), more.begin(), more.end()); });

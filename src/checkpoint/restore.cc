@@ -1,5 +1,6 @@
 #include "checkpoint/restore.h"
 
+#include "checkpoint/session/own_work.h"
 #include "checkpoint/state/initial_state.h"
 
 namespace halyard::checkpoint {
@@ -166,6 +167,7 @@ void Checkpoint::Restore::take_state() {
     memory_.copy_from(state, *loaded_.layout, check);
   else
     memory_.copy_from(state, check);
+  const ProgramsWork calling(session_);
   memory_.functions().restore(tail);
   loaded_.state = ByteView();
   loaded_.recut.reset();

@@ -8,6 +8,7 @@
 // thick. With dear=1 the cells at both ends of x take longer, and uneven blocks take longer still.
 //
 // While a file named `shared` is there, each step writes a file that all ranks share, and with `own` one for each rank.
+// With a file no-RANKS, a step on so many ranks fails. With `bind`, an object that cannot be cut anew comes last.
 // While a file named hold-MOMENT is there, the ranks wait at that moment: init, restore, steps or step.
 #include <fmt/format.h>
 #include <halyard.h>
@@ -186,6 +187,7 @@ void make_steps(halyard_checkpoint checkpoint, Field& field, uint64_t& step, uin
     field.check(time == step ? step : step + 1);
     if (rank == 0) hold_at("step");
     must(halyard_checkpoint_step(checkpoint, step));
+    if (exists(folder / fmt::format("no-{}", ranks))) _exit(4);
     field.advance();
     write_snapshots(step);
     stops = rank == 0 && exists(folder / "stop");
@@ -193,6 +195,23 @@ void make_steps(halyard_checkpoint checkpoint, Field& field, uint64_t& step, uin
     if (rank == 0) fmt::print("step {} of {}\n", step, ranks);
     usleep(field.time_of_step());
   }
+}
+
+void run_bound_loop(Field& field, uint64_t step) {
+  static uint64_t own = 0;
+  const halyard_checkpoint_options options{
+      .size = sizeof options, .name = "bound", .description = "any size", .directory = folder.c_str()};
+  halyard_checkpoint bound = nullptr;
+  must(halyard_checkpoint_create(HALYARD_WORLD, &options, &bound));
+  must(halyard_checkpoint_add(bound, "own", &own, sizeof own));
+  must(halyard_checkpoint_add_grid(bound, field.grid));
+  if (halyard_status status = halyard_checkpoint_restore(bound, &step); status != HALYARD_NO_CHECKPOINT) {
+    must(status);
+    field.check(step);
+    return fmt::print("{} has its own state on {} ranks\n", rank, ranks);
+  }
+  must(halyard_checkpoint_save(bound, step));
+  must(halyard_checkpoint_wait(bound));
 }
 
 void run() {
@@ -232,6 +251,7 @@ void run() {
     }
   if (status == HALYARD_MISMATCH) halyard_finalize();
   must(status);
+  if (exists(folder / "bind")) run_bound_loop(field, step);
   if (arguments.contains("rounds_late")) make_rounded_halo();
   if (file) fclose(file);
   fmt::print("{} done\n", rank);

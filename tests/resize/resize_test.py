@@ -244,6 +244,28 @@ class GoingBack(ResizeTest):
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
         self.assertRegex(said, r"'climb-3' starts afresh, though .* holds step \d+ of 'climb-2'")
 
+    def test_a_shape_that_fails_after_it_has_saved_is_given_up_in_place_of_the_job(self) -> None:
+        job = self.climb("cells=24", "every=5", ranks=3)
+        job.await_steps(3)
+        for ranks in 4, 5:
+            self.resize(job, "-n", ranks)
+            job.await_steps(ranks, 20)
+        (job.folder / "no-5").touch()
+        job.launchers[0].wait_for("goes back to 3 ranks")
+        job.await_steps(3)
+        job.end(3)
+
+    def test_a_later_job_takes_the_shape_that_its_checkpoint_needs(self) -> None:
+        job = self.climb("directory=1", "cells=24", "every=5", hosts=1, ranks=2)
+        job.await_steps(2)
+        self.resize(job, "-n", 3, "--cuts", "4,6,14x24x24")
+        job.await_steps(3)
+        (job.folder / "bind").touch()
+        job.end(3)
+        again = subprocess.run([program("halyard"), "run", "-n", "2", "--restarts", "1", "--", *job.program], text=True, timeout=60,
+                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        self.assertEqual((again.returncode, again.stdout.count("has its own state on 3 ranks")), (0, 3), again.stdout)
+
     def test_the_range_does_not_try_a_failed_size_again(self) -> None:
         job = self.climb("refuses=4:crash", "cells=24", options=["--max-hosts", 5], ranks=3, spares=[3])
         job.launchers[0].wait_for("goes back to 3 ranks")

@@ -19,11 +19,8 @@ bool is_asked_to_relay() try {
 
 }  // namespace
 
-Station::Station(const Host& host, Worlds& worlds)
-    : host_(host),
-      worlds_(worlds),
-      relays_(is_asked_to_relay() && std::max(host.options.hosts, host.options.most_hosts) > 2) {
-  if (relays_) start_relay();
+Station::Station(const Host& host, Worlds& worlds) : host_(host), worlds_(worlds), may_relay_(is_asked_to_relay()) {
+  if (may_relay_ && std::max(host.options.hosts, host.options.most_hosts) > 2) start_relay();
   if (host.options.hosts > 1 && host.options.tasks == 0) measure_room();
 }
 
@@ -38,8 +35,11 @@ void Station::set_index(HostIndex index, const record::Shape& shape) {
   const RankRange before = std::exchange(block_, shape.block_of(index < shape.hosts() ? index : 0));
   const bool is_new = index != index_ || block_.first != before.first || block_.count != before.count;
   if (is_new && index != kNoHost) spawner_.bind_cores(host_.options.tasks > 0 ? shape.block_of(0) : block_);
-  if (std::exchange(index_, index) == index) return;
+  job_ranks_ = std::max(shape.ranks(), host_.options.ranks);
+  const bool begins_to_relay = may_relay_ && !relays_ && shape.hosts() > 2;
+  if (std::exchange(index_, index) == index && !begins_to_relay) return;
   status_server_.reset();
+  if (begins_to_relay) start_relay();
   spawner_.set_variable("HALYARD_STATUS_PORT", "0");  // and not that of a job which this one was started from
   if (index == kNoHost) return;
   if (host_.options.hosts > 1) serve_status();
@@ -70,7 +70,10 @@ void Station::serve_status() {
   }
 }
 
-void Station::start_relay() try { host_.relay.start(); } catch (const std::exception& error) {
+void Station::start_relay() try {
+  relays_ = true;
+  host_.relay.start();
+} catch (const std::exception& error) {
   host_.output.say(fmt::format("this host will not relay for the others: {}", error.what()));
 }
 
@@ -94,7 +97,10 @@ size_t Station::ports_left() const {
 }
 
 uint32_t Station::most_guests() const {
-  return std::min<size_t>(most_guests_, std::max(ports_left(), own_ranks()) - own_ranks());
+  const auto beyond_own = [&](size_t ranks) { return std::max(ranks, own_ranks()) - own_ranks(); };
+  const size_t watched = 2 * host_.options.ranks + record::kMostRanksByResizing;
+  return std::min<size_t>(
+      {most_guests_, static_cast<size_t>(job_ranks_), beyond_own(ports_left()), beyond_own(watched)});
 }
 
 bool Station::lacks_ports(const Record& record) const {
@@ -117,7 +123,7 @@ void Station::measure_room() {
   const size_t own = own_ranks();
   size_t room = std::max(room_for_ranks(running, host_.settings.ports), own) - own;
   if (room > kMostCountedExactly) room -= room % (std::bit_floor(room) / 8);
-  most_guests_ = std::min<size_t>({room, host_.options.most_guests, static_cast<size_t>(host_.options.ranks)});
+  most_guests_ = std::min<size_t>(room, host_.options.most_guests);
 }
 
 }  // namespace halyard::launcher

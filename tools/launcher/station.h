@@ -31,10 +31,12 @@ class Station {
   const Host& host_;
   Spawner& spawner_ = host_.processes.spawner;
   Worlds& worlds_;
-  bool relays_;
+  const bool may_relay_;
+  bool relays_ = false;
   IpAddress route_;
   HostIndex index_ = kNoHost;
   RankRange block_ = host_.options.block_of(0);  // of its index, or of the first
+  Rank job_ranks_ = host_.options.ranks;         // or those of its present shape, if they are more
   uint32_t most_guests_ = 0;
   Pipe abort_notices_{O_NONBLOCK};  // from the server's thread
   FdWatch abort_watch_{host_.loop, abort_notices_.read.get(), [this] { read_abort_notice(); }};

@@ -86,6 +86,7 @@ void LoopFiles::on_call(uint64_t step, bool is_step) {
 }
 
 void LoopFiles::begin_save(bool are_shared) {
+  const ProgramsWork flushing(session_);
   save_ = files_.begin_save(session_.agent(), session_.identity(), restored_ ? &*restored_ : nullptr,
                             [&](ClosedFiles::Sight sight) {
                               sight.is_partial |= are_shared;
@@ -96,7 +97,10 @@ void LoopFiles::begin_save(bool are_shared) {
 
 void LoopFiles::finish(bool is_outermost) {
   const OwnWork work(session_);
-  declared_.finish();
+  {
+    const ProgramsWork flushing(session_);
+    declared_.finish();
+  }
   pass_point();
   leave();
   files_.finish_loop(session_.agent(), is_outermost && session_.is_whole_job() ? &session_.group() : nullptr);

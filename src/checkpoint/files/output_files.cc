@@ -107,7 +107,8 @@ void OutputFiles::read_log() {
 std::vector<WrittenFile> OutputFiles::written_files() {
   const std::lock_guard lock(mutex_);
   std::vector<WrittenFile> files = watch_.written_files();
-  std::erase_if(files, [&](const WrittenFile& file) { return doubts_.is_ignored(file.name) || is_declared(file.name); });
+  std::erase_if(files,
+                [&](const WrittenFile& file) { return doubts_.is_ignored(file.name) || is_declared(file.name); });
   return files;
 }
 

@@ -16,4 +16,27 @@ class OwnWork {
   Counter& count_;
 };
 
+// Marks the part of that which waits for the program's files or functions. Those have no deadline of their own, so the
+// launcher excuses it only while it gets on.
+class ProgramsWork {
+ public:
+  explicit ProgramsWork(const Session& session) : session_(session) { counters().programs_work.change(1); }
+  ProgramsWork(const ProgramsWork&) = delete;
+  ~ProgramsWork() {
+    counters().programs_work_done.change(1);
+    counters().programs_work.change(-1);
+  }
+
+  // After each piece of it. Throws if the session has broken.
+  void note_progress() const {
+    counters().programs_work_done.change(1);
+    session_.check();
+  }
+
+ private:
+  Counters& counters() const { return session_.agent().counters(); }
+
+  const Session& session_;
+};
+
 }  // namespace halyard::checkpoint

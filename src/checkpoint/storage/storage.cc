@@ -7,6 +7,7 @@
 #include "archive/patience.h"
 #include "archive/rejection.h"
 #include "base/threads.h"
+#include "checkpoint/session/own_work.h"
 #include "checkpoint/session/thresholds.h"
 #include "codec/kernels.h"
 #include "path/secret.h"
@@ -90,8 +91,11 @@ void Storage::withdraw_ask() {
 
 Storage::Loaded Storage::load(ConcernsOf concerns_of) {
   Loaded loaded;
-  if (const std::optional<Error> error = shared_error_of([&] { find(loaded, concerns_of); }))
+  if (const std::optional<Error> error = shared_error_of([&] { find(loaded, concerns_of); })) {
     loaded.error = error, loaded.concerns = {};
+    const archive::SharedDirectory* files = directory_.files();
+    if (files && !files->restored_layout().entries().empty()) misfit_ = files->restored_layout();
+  }
   session_.check();
   if (loaded.error) return loaded;
   if (loaded.origin != HALYARD_ORIGIN_MEMORY || loaded.is_unwritten)
@@ -363,6 +367,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   loaded.members = answer.members;
   const archive::Cut saved{*found, loaded.members};
   loaded.needs_recut = other_rank >= 0 || archive::difference(saved, own);
+  if (loaded.needs_recut && other_rank <= 0) misfit_ = *found;
   if (const auto obstacle = loaded.needs_recut ? archive::obstacle_to_recut(saved, own) : std::nullopt)
     archive::refuse_checkpoint(*obstacle);
   loaded.part_bytes = answer.bytes;
@@ -461,8 +466,11 @@ void Storage::set_former_inputs(archive::Inputs inputs) {
 
 // Fields that do not compress would be read twice at every save.
 void Storage::take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes) {
-  if (const size_t tail = memory.functions().save().size(); tail > layout_.tail_bytes())
-    layout_.set_tail_bytes(tail + tail / kSlackOfTail), restored_file_ = {};
+  const size_t tail = [&] {
+    const ProgramsWork calling(session_);
+    return memory.functions().save().size();
+  }();
+  if (tail > layout_.tail_bytes()) layout_.set_tail_bytes(tail + tail / kSlackOfTail), restored_file_ = {};
   if (turn != layout_.turn()) layout_.set_turn(turn);
   if (notes_bytes > layout_.notes().size()) layout_.set_notes(Bytes(2 * notes_bytes)), restored_file_ = {};
   const auto check = [&] { session_.check(); };

@@ -71,6 +71,8 @@ class Storage {
   }
 
   const archive::Layout& layout() const { return layout_; }
+  // After a `load` that has failed: that of a part which was of other blocks, or an empty one.
+  const archive::Layout& misfit() const { return misfit_; }
   // As many as before.
   void set_homes(std::vector<HostIndex> homes) {
     archive::Provenance provenance = layout_.provenance();
@@ -169,6 +171,7 @@ class Storage {
   Session& session_;
   const Options& options_;
   archive::Layout layout_;
+  archive::Layout misfit_;
   Snapshots snapshots_{layout_, session_};
   MessengerTeam team_{messenger_};
   DirectoryThread directory_{session_, team_};

@@ -1,12 +1,12 @@
-// One random program saves, and another resumes on other blocks. Each member adds the entries in its own order, and lays
-// them out in its own way. Every byte must be a calm run's, or every member must refuse.
+// One random program saves, and another resumes on other blocks. Each member adds the entries in its own order, and
+// lays them out in its own way. Every byte must be a calm run's, or every member must refuse.
 #include <fmt/format.h>
 
 #include <numeric>
 #include <thread>
 
-#include "archive/unit/dealing_member.h"
 #include "archive/lone_member.h"
+#include "archive/unit/dealing_member.h"
 #include "base/digest.h"
 
 namespace halyard::archive {
@@ -29,7 +29,7 @@ using Use = Variable::Use;
 
 Program random_program(uint64_t& seed) {
   Program program(2 + split_mix(seed) % 5);
-  for (size_t index = 0; Variable& each : program) {
+  for (size_t index = 0; Variable & each : program) {
     each = {fmt::format("v{}", index++), static_cast<Use>(split_mix(seed) % 4)};
     each.components += split_mix(seed) % 4 == 0;
     each.ghost = static_cast<int64_t>(split_mix(seed) % 3);

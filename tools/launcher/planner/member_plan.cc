@@ -2,6 +2,7 @@
 
 #include "launcher/planner/keeper_spread.h"
 #include "launcher/planner/layout.h"
+#include "launcher/planner/resize_plan.h"
 #include "launcher/planner/room.h"
 #include "launcher/record/input_holders.h"
 
@@ -35,7 +36,7 @@ bool is_last_relay(const Situation& situation, Token host) {
 }
 
 bool has_room(const Situation& situation) {
-  return situation.record.has_tasks() ? fits_a_task(situation.record) : lay_out(situation).has_value();
+  return situation.record.has_tasks() ? fits_a_task(situation.record) : lay_out(situation) || may_shrink(situation);
 }
 
 // A host whose ranks have all finished may go while the others run on. With notice it first waits for the job's status.

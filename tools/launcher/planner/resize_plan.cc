@@ -18,12 +18,7 @@ constexpr uint32_t kFailuresThatEndATrial = 3;
 
 const World& only_world(const Record& record) { return record.worlds.at(0); }
 
-const Resizing::Trial* trial_of(const Record& record) {
-  const std::optional<Resizing::Trial>& trial = record.resizing.trial;
-  return trial && only_world(record).progressed_in < trial->since ? &*trial : nullptr;
-}
-
-bool is_starting_a_trial(const Record& record) { return trial_of(record) && !trial_of(record)->has_started; }
+bool is_starting_a_trial(const Record& record) { return record.trial() && !record.trial()->has_started; }
 
 size_t count_hosts_that(const Situation& situation, auto holds) {
   return std::ranges::count_if(only_world(situation.record).hosts(), [&](Token host) {
@@ -61,7 +56,7 @@ void put_in_order(std::vector<Token>& holders, const Record& record) {
     if (members.empty()) return;
     const Member& first = *members.front();
     std::ranges::stable_sort(members, {}, [&](const Member* member) { return key(*member, first); });
-    for (auto next = members.begin(); Token& host : holders)
+    for (auto next = members.begin(); Token & host : holders)
       if (host != kNoToken && takes_part(*record.member(host))) host = (*next++)->token();
   };
   sort_among_themselves([](const Member&) { return true; },
@@ -92,12 +87,13 @@ HostIndex count_usable_hosts(const Situation& situation) {
   });
 }
 
-// A large prime factor would cut a grid into thin slabs. The hosts that are left over serve as spares.
-bool cuts_well(int64_t ranks) {
-  const auto largest = std::max<int64_t>(13, std::llround(2 * std::cbrt(ranks)));
+// A large prime factor would cut a grid into thin slabs. The hosts that are left over serve as spares. No number of
+// hosts can avoid a factor of `ranks_each`.
+bool cuts_well(int64_t hosts, Rank ranks_each) {
+  const auto largest = std::max<int64_t>(13, std::llround(2 * std::cbrt(hosts * ranks_each)));
   for (int64_t factor = 2; factor <= largest; ++factor)
-    while (ranks % factor == 0) ranks /= factor;
-  return ranks == 1;
+    while (hosts % factor == 0) hosts /= factor;
+  return hosts == 1;
 }
 
 // Each host keeps as many ranks as it has, whichever index it then gets.
@@ -108,7 +104,7 @@ std::optional<Shape> shape_in_range(const Situation& situation) {
   const HostIndex usable = std::clamp(count_usable_hosts(situation), range.least, range.most);
   if (usable == record.hosts) return std::nullopt;
   HostIndex hosts = usable;
-  while (hosts > range.least && hosts != record.hosts && !cuts_well(int64_t{hosts} * range.ranks_each)) --hosts;
+  while (hosts > range.least && hosts != record.hosts && !cuts_well(hosts, range.ranks_each)) --hosts;
   const bool gains_little =
       hosts >= record.hosts && (hosts - record.hosts) * kHostsPerSpareWorthAMove < record.hosts && hosts != range.most;
   if (hosts == record.hosts || gains_little || std::ranges::count(record.resizing.failed, hosts) > 0)
@@ -132,15 +128,6 @@ Shape shape_asked_by(const ResizeRequest& request, const Record& record) {
                            : Shape::even(request.ranks != 0 ? request.ranks : static_cast<Rank>(scaled), hosts);
   shape.cuts = request.shape.cuts;
   return shape;
-}
-
-bool has_a_block_for_each_rank(const GridCuts& axes, Rank ranks) {
-  double blocks = 1;
-  for (const std::vector<int64_t>& lengths : axes) {
-    if (std::ranges::any_of(lengths, [](int64_t length) { return length < 1 || length >> 48 != 0; })) return false;
-    blocks *= static_cast<double>(lengths.size());
-  }
-  return !axes.empty() && axes.size() <= 3 && blocks == ranks;
 }
 
 // Empty if there is none.
@@ -173,7 +160,7 @@ Entry answering(const Record& record, uint64_t request, std::string refusal) {
 Entry plan_trial(const Situation& situation) {
   const Record& record = situation.record;
   if (!record.resizing.trial) return {};
-  const bool is_over = !trial_of(record);
+  const bool is_over = !record.trial();
   if (!is_over && (record.resizing.trial->has_started || count_hosts_at(situation, Progress::kRefused) > 0 ||
                    count_hosts_at(situation, Progress::kStepping) < only_world(record).hosts().size()))
     return {};
@@ -233,6 +220,40 @@ void change_shape(Record& next, const Shape& shape, std::span<const Token> holde
   next.take_shape(shape);
 }
 
+struct WayBack {
+  Shape shape;
+  HostRange range;
+  std::vector<Token> holders;
+};
+
+// To the shape before a trial. After that it is to the job's first, since a later loop may be the first that does not
+// suit the new one.
+std::optional<WayBack> way_back(const Situation& situation) {
+  const Record& record = situation.record;
+  const Resizing::Trial* trial = record.trial();
+  const Shape& shape = trial ? trial->former : record.resizing.first_shape;
+  if (record.resizing.count == 0 || shape == record.shape || !record.recut.obstacle.empty()) return std::nullopt;
+  std::optional<std::vector<Token>> holders = holders_for(situation, shape);
+  if (!holders) return std::nullopt;
+  return WayBack{shape, trial ? trial->former_range : record.resizing.first_range, std::move(*holders)};
+}
+
+// The checkpoint that needs it keeps the job from any other shape, so there is no trial.
+bool take_needed_shape(const Situation& situation, Record& next) {
+  const Record& record = situation.record;
+  const Shape& needed = record.recut.needed;
+  if (record.trial() || needed.ends.empty() || needed == record.shape || needed == record.resizing.first_shape ||
+      count_hosts_at(situation, Progress::kRefused) == 0 || (needed.hosts() == 1) != (record.hosts == 1) ||
+      std::ranges::min(record.commands) != std::ranges::max(record.commands))
+    return false;
+  const std::optional<std::vector<Token>> holders = holders_for(situation, needed);
+  if (!holders) return false;
+  next.resizing.first_shape = needed;
+  next.resizing.range = next.resizing.first_range = {};
+  change_shape(next, needed, *holders, false);
+  return true;
+}
+
 // A host that has never worked is likelier to be at fault, and has rules of its own.
 bool may_be_fault_of_shape(const Record& record, const Cause& cause) {
   const Member* culprit = record.member(cause.host);
@@ -243,14 +264,16 @@ bool may_be_fault_of_shape(const Record& record, const Cause& cause) {
 
 Entry plan_recut_facts(const Situation& situation) {
   const RecutFacts& known = situation.record.recut;
-  if (!known.obstacle.empty()) return {};
   RecutFacts facts = known;
   for (const auto& [host, seen] : situation.survey.hosts) {
     facts.has_saved |= seen.report.recut.has_saved;
     if (facts.obstacle.empty()) facts.obstacle = seen.report.recut.obstacle;
+    if (facts.needed.ends.empty()) facts.needed = seen.report.recut.needed;
+    if (!known.obstacle.empty()) continue;
     for (const uint64_t cells : seen.report.recut.grids) facts.add_grid(cells);
   }
-  const bool is_news = facts.has_saved != known.has_saved || !facts.obstacle.empty() || facts.grids != known.grids;
+  const bool is_news = facts.has_saved != known.has_saved || facts.obstacle != known.obstacle ||
+                       facts.grids != known.grids || facts.needed != known.needed;
   return is_news ? Entry{std::move(facts)} : Entry();
 }
 
@@ -280,58 +303,76 @@ std::optional<Cause> reason_to_resize(const Situation& situation) {
                .text = shape->hosts() > record.hosts ? "spares have come" : "the job has fewer machines than it had"};
 }
 
+bool may_shrink(const Situation& situation) {
+  return obstacle_to_resizing(situation).empty() && shape_in_range(situation).has_value();
+}
+
 Cause account_on_trial(const Situation& situation, Cause account) {
-  if (situation.record.has_tasks() || !trial_of(situation.record)) return account;
+  const Record& record = situation.record;
+  if (!record.trial()) return account;
+  const bool may_be_refusal = account.is_final() && account.kind != Cause::Kind::kInterrupt;
+  if (may_be_refusal && account.exit_status != 0 && way_back(situation)) {
+    account.kind = Cause::Kind::kExit;
+    return account;
+  }
   // A loop that had finished may well step before a later one is refused.
   const bool was_refused = count_hosts_at(situation, Progress::kRefused) > 0;
-  if (!was_refused && !is_starting_a_trial(situation.record)) return account;
-  const World& world = only_world(situation.record);
+  if (!was_refused && (!is_starting_a_trial(record) || !record.recut.has_saved)) return account;
   const bool has_restored = !was_refused && count_hosts_at(situation, Progress::kRestored) > 0;
   const auto has_finished = [&](Token host) { return situation.has_finished(host, 0); };
-  if (account.kind == Cause::Kind::kNone && !has_restored && std::ranges::all_of(world.hosts(), has_finished))
+  if (account.kind == Cause::Kind::kNone && !has_restored &&
+      std::ranges::all_of(only_world(record).hosts(), has_finished))
     return {.kind = Cause::Kind::kExit, .text = "the ranks have exited without going on from the checkpoint"};
   const bool has_begun =
       has_restored && (account.exit_status == 0 || count_hosts_at(situation, Progress::kStepping) > 0);
-  if (account.is_final() && account.kind != Cause::Kind::kInterrupt && !has_begun) account.kind = Cause::Kind::kExit;
+  if (may_be_refusal && !has_begun) account.kind = Cause::Kind::kExit;
   return account;
 }
 
 bool go_back_if_failed(const Situation& situation, const Cause& cause, bool is_last, Record& next) {
   const Record& record = situation.record;
-  const Resizing::Trial* trial = trial_of(record);
-  if (!trial || cause.kind == Cause::Kind::kMove) return false;
-  const bool has_failed = may_be_fault_of_shape(record, cause) &&
-                          (cause.is_programs_error() || trial->failures + 1 >= kFailuresThatEndATrial);
-  if (!(has_failed || is_last) || !record.recut.is_possible()) return false;
-  const std::optional<std::vector<Token>> holders = holders_for(situation, trial->former);
-  if (!holders) return false;
+  if (cause.kind == Cause::Kind::kMove) return false;
+  if (take_needed_shape(situation, next)) return true;
+  const Resizing::Trial* trial = record.trial();
+  const bool is_suspect = may_be_fault_of_shape(record, cause);
+  const bool gives_up =
+      trial ? is_last || (is_suspect && (cause.is_programs_error() || trial->failures + 1 >= kFailuresThatEndATrial))
+            : is_last && is_suspect && !has_lost_checkpoint(record, situation.survey, 0);
+  const std::optional<WayBack> back = gives_up ? way_back(situation) : std::nullopt;
+  if (!back) return false;
   Resizing& resizing = next.resizing;
-  resizing.answer(trial->request, fmt::format("with {}, {}; so the job has gone back to {}", record.shape.text(),
-                                              cause.text, trial->former.text()));
-  if (record.hosts != trial->former.hosts()) resizing.failed.push_back(record.hosts);
-  resizing.range = trial->former_range;
+  if (trial)
+    resizing.answer(trial->request, fmt::format("with {}, {}; so the job has gone back to {}", record.shape.text(),
+                                                cause.text, back->shape.text()));
+  if (record.hosts != back->shape.hosts()) resizing.failed.push_back(record.hosts);
+  resizing.range = back->range;
   resizing.trial.reset();
-  change_shape(next, trial->former, *holders, true);
+  change_shape(next, back->shape, back->holders, true);
   return true;
 }
 
 void take_wanted_shape(const Situation& situation, const Cause& cause, Record& next) {
   const Record& record = situation.record;
   Resizing& resizing = next.resizing;
-  if (trial_of(record)) resizing.trial.value().failures += may_be_fault_of_shape(record, cause);
-  if (!record.recut.is_possible() || !obstacle_to_resizing(situation).empty()) return;
+  if (record.trial()) resizing.trial.value().failures += may_be_fault_of_shape(record, cause);
+  if (!obstacle_to_resizing(situation).empty()) return;
   const Situation after{next, situation.survey, situation.periods};
-  const std::optional<Shape> shape = resizing.wish ? resizing.wish->shape : shape_in_range(after);
+  // Until a save has shown that the state can be cut anew, guests are safer.
+  if (!record.recut.has_saved && lay_out(after)) return;
+  const bool has_wish = resizing.wish && record.recut.has_saved && holders_for(after, resizing.wish->shape);
+  if (resizing.wish && !has_wish && lay_out(after)) return;
+  const std::optional<Shape> shape = has_wish ? resizing.wish->shape : shape_in_range(after);
   if (!shape) return;
   const std::optional<std::vector<Token>> holders = holders_for(after, *shape);
   if (!holders) return;
   // The shape to go back to is the latest that has saved.
-  Resizing::Trial trial = trial_of(record) ? *trial_of(record) : Resizing::Trial{record.shape, resizing.range};
+  Resizing::Trial trial = record.trial() ? *record.trial() : Resizing::Trial{record.shape, resizing.range};
   resizing.answer(trial.request, fmt::format("the job has gone on to {} before it could step", shape->text()));
   resizing.trial = {std::move(trial.former), trial.former_range, only_world(record).incarnation + 1};
-  if (const std::optional<ResizeRequest> wish = std::exchange(resizing.wish, std::nullopt)) {
-    resizing.trial->request = wish->id;
-    resizing.range = range_after(*wish, record);
+  if (has_wish) {
+    const ResizeRequest wish = std::exchange(resizing.wish, std::nullopt).value();
+    resizing.trial->request = wish.id;
+    resizing.range = range_after(wish, record);
   }
   change_shape(next, *shape, *holders, false);
 }

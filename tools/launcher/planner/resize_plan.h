@@ -14,7 +14,9 @@ Entry plan_resizing(const Situation& situation);
 
 // Why the ranks should save and start again in another shape. They may be closed only once `recut.is_possible()`.
 std::optional<Cause> reason_to_resize(const Situation& situation);
-// The account of an incarnation, as it counts while a new shape has yet to step. A program may refuse a size by any
+// Whether the job's range has a shape for the hosts that stay.
+bool may_shrink(const Situation& situation);
+// The account of an incarnation, as it counts while a new shape is on trial. A program may refuse a size by any
 // means, even by exiting with 0, and that must not end the job.
 Cause account_on_trial(const Situation& situation, Cause account);
 

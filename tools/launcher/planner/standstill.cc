@@ -64,6 +64,18 @@ std::optional<Cause> find_still_world(const Situation& situation, WorldId id) {
                                     : "no rank has come to a loop or to its end within HALYARD_OUTSIDE_TIMEOUT");
 }
 
+std::optional<Cause> find_stuck_save(const Situation& situation, WorldId id) {
+  const World& world = situation.record.worlds.at(id);
+  TaskSet stuck;
+  for (const Share& share : world.placement)
+    if (const WorldReport* report = situation.report_of(share.host, id);
+        report && report->standstill && situation.hears(share.host))
+      stuck.add(report->standstill->stuck);
+  if (stuck.empty()) return std::nullopt;
+  return blame_likeliest(situation, world, {{{.words = "waiting for the program's own files or functions"}, stuck}},
+                         "a save or a restore has not got on within the deadlines, or HALYARD_STARTUP_TIMEOUT");
+}
+
 // Members that all wait in the library may be waiting for another group, which gets on.
 std::optional<Cause> find_still_group(const Situation& situation, WorldId id) {
   const World& world = situation.record.worlds.at(id);
@@ -93,6 +105,7 @@ std::optional<Cause> find_still_group(const Situation& situation, WorldId id) {
 
 // With no restart to follow, the other groups are left to finish first.
 std::optional<Cause> find_standstill(const Situation& situation, WorldId id) {
+  if (std::optional<Cause> stuck = find_stuck_save(situation, id)) return stuck;
   const std::optional<Cause> whole = find_still_world(situation, id);
   return whole || situation.record.restarts == 0 ? whole : find_still_group(situation, id);
 }

@@ -117,7 +117,7 @@ void carry_out(Record& record, const Release& change) { record.worlds.at(change.
 void carry_out(Record& record, const SetResizing& change) {
   record.resizing = change.resizing;
   if (!change.shape) return;
-  HALYARD_ASSERT(record.worlds.at(0).closed && record.recut.is_possible());
+  HALYARD_ASSERT(record.worlds.at(0).closed && (record.recut.obstacle.empty() || *change.shape == record.recut.needed));
   record.take_shape(*change.shape);
 }
 

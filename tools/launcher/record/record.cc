@@ -50,6 +50,10 @@ bool Record::saves_in_vain(const World& world, const Cause& cause) const {
          (cause.kind != Cause::Kind::kHostLost && world.unresumed.restarts >= restarts + kRestartsOnTrust);
 }
 
+const Resizing::Trial* Record::trial() const {
+  return resizing.trial && worlds.at(0).new_work_in < resizing.trial->since ? &*resizing.trial : nullptr;
+}
+
 void Record::note_progress(WorldId id) {
   World& world = worlds.at(id);
   world.restarts_in_a_row = world.losses_in_a_row = 0;
@@ -80,7 +84,8 @@ Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, con
                  const HostRange& range) {
   Record record{.job = job, .version = 1, .ranks = ranks, .hosts = static_cast<HostIndex>(founders.size())};
   record.shape = Shape::even(ranks, record.hosts);
-  record.resizing.range = range;
+  record.resizing.range = record.resizing.first_range = range;
+  record.resizing.first_shape = record.shape;
   World& world = record.worlds[0] = {.ranks = ranks};
   for (HostIndex index = 0; index < record.hosts; ++index) {
     const Applicant& founder = founders[index];

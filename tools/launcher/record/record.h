@@ -86,10 +86,15 @@ struct World {
   uint32_t losses_in_a_row = 0;    // of those, the ones that were Open::is_extra
   Unresumed unresumed;
   std::optional<Incarnation> progressed_in;  // most recently
+  // The object that has saved the latest work. After a restart the loops before it repeat their last steps, and to save
+  // those is no *new work*.
+  ObjectId foremost = 0;
+  std::optional<Incarnation> new_work_in;
   std::vector<Token> failed_starts;  // where the latest restarts have failed, one after another, with no progress
   std::vector<Token> finished;       // hosts of the placement that have left the job after their ranks had finished
   HALYARD_FIELDS(ranks, incarnation, shown, placement, former, stragglers, move, closed, closed_in, cause, failures,
-                 restarts_in_a_row, losses_in_a_row, unresumed, progressed_in, failed_starts, finished)
+                 restarts_in_a_row, losses_in_a_row, unresumed, progressed_in, foremost, new_work_in, failed_starts,
+                 finished)
 
   bool is_open(Incarnation which) const { return !closed && which == incarnation; }
   // It succeeds once every host has given a good WorldReport::settlement, and is never opened again.
@@ -174,6 +179,8 @@ struct Record {
   bool has_lost_host() const { return std::ranges::any_of(departures, &Departure::lost); }
   // That failure is its last, whatever it has saved.
   bool saves_in_vain(const World& world, const Cause& cause) const;
+  // Null once the shape has saved new work.
+  const Resizing::Trial* trial() const;
   // A world has saved work that no earlier incarnation had.
   void note_progress(WorldId world);
   // Its hosts must all have one command. The members keep their indices until they are given others.

@@ -24,7 +24,8 @@ struct Standstill {
   bool is_past_step_timeout = false;
   bool is_past_outside_timeout = false;
   std::map<Position, TaskSet> ranks;
-  HALYARD_FIELDS(is_in_loop, is_past_step_timeout, is_past_outside_timeout, ranks)
+  TaskSet stuck{};  // whatever the others do, these have waited too long for the program's files or functions
+  HALYARD_FIELDS(is_in_loop, is_past_step_timeout, is_past_outside_timeout, ranks, stuck)
 };
 
 // Those of a host's ranks that have one group's loop as their innermost, and are past HALYARD_STEP_TIMEOUT.

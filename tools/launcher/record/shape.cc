@@ -1,6 +1,7 @@
 #include "launcher/record/shape.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <numeric>
 
@@ -16,6 +17,27 @@ Shape Shape::of(std::span<const Rank> counts, std::vector<GridCuts> cuts) {
   Shape shape{std::vector<Rank>(counts.size()), std::move(cuts)};
   std::partial_sum(counts.begin(), counts.end(), shape.ends.begin());
   return shape;
+}
+
+bool has_a_block_for_each_rank(const GridCuts& axes, Rank ranks) {
+  double blocks = 1;
+  for (const std::vector<int64_t>& lengths : axes) {
+    if (std::ranges::any_of(lengths, [](int64_t length) { return length < 1 || length >> 48 != 0; })) return false;
+    blocks *= static_cast<double>(lengths.size());
+  }
+  return !axes.empty() && axes.size() <= 3 && blocks == ranks;
+}
+
+Shape Shape::read(const Fd& file) {
+  std::string text(kMiB, '\0');
+  text.resize(std::max<ssize_t>(pread(file.get(), text.data(), text.size(), 0), 0));
+  const ShapeWords words = ShapeWords::parse(text);
+  const auto is_count = [](int64_t count) { return count >= 1 && count <= kMostRanksByResizing; };
+  if (!std::ranges::all_of(words.counts, is_count) || std::reduce(words.counts.begin(), words.counts.end()) > INT32_MAX)
+    return {};
+  const Shape shape = of(std::vector<Rank>(words.counts.begin(), words.counts.end()), words.cuts);
+  const auto fits = [&](const GridCuts& axes) { return has_a_block_for_each_rank(axes, shape.ranks()); };
+  return std::ranges::all_of(shape.cuts, fits) ? shape : Shape();
 }
 
 RankRange Shape::block_of(HostIndex index) const {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/handles.h"
 #include "bootstrap/grid_cuts.h"
 #include "launcher/core/blocks.h"
 #include "launcher/core/encoding.h"
@@ -19,6 +20,8 @@ struct Shape {
   static Shape even(Rank ranks, HostIndex hosts);
   // `counts` has the ranks of each host index.
   static Shape of(std::span<const Rank> counts, std::vector<GridCuts> cuts = {});
+  // From the text of ShapeWords. It has no hosts if that is no shape.
+  static Shape read(const Fd& file);
 
   std::vector<Rank> ends;  // for each host index, the rank after its last
   std::vector<GridCuts> cuts;
@@ -32,6 +35,8 @@ struct Shape {
   HostIndex home_of(Rank rank) const;
   std::string text() const;  // such as "8 ranks on 2 hosts"
 };
+
+bool has_a_block_for_each_rank(const GridCuts& axes, Rank ranks);
 
 // Within this a job follows the machines that it has. With zeros it keeps its size unless it is told otherwise.
 struct HostRange {
@@ -62,7 +67,8 @@ struct RecutFacts {
   // meant.
   static constexpr size_t kMostGrids = 64;
   std::vector<uint64_t> grids{};
-  HALYARD_FIELDS(has_saved, obstacle, grids)
+  Shape needed{};  // an earlier job that was resized has saved on this what no other shape could restore
+  HALYARD_FIELDS(has_saved, obstacle, grids, needed)
 
   void add_grid(uint64_t cells);
   bool has_grid_for(const GridCuts& axes) const;
@@ -94,7 +100,9 @@ struct Resizing {
   uint32_t count = 0;             // how often the shape has changed
   bool has_gone_back = false;     // the latest change undid one that had failed
   HostIndex most_hosts = 0;       // in any earlier shape; a lease must not become shorter than one that was given
-  HALYARD_FIELDS(range, wish, trial, failed, answers, count, has_gone_back, most_hosts)
+  Shape first_shape;              // these two are as the job was started, or as its checkpoint has needed
+  HostRange first_range;
+  HALYARD_FIELDS(range, wish, trial, failed, answers, count, has_gone_back, most_hosts, first_shape, first_range)
 
   const Answer* answer_to(uint64_t request) const;
   void answer(uint64_t request, std::string refusal);

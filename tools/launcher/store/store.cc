@@ -271,10 +271,11 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
 // The new shape would begin the work again.
 bool Store::has_renamed_on_resizing(const Request& request) const {
   const std::optional<record::Resizing::Trial>& trial = context_.record->resizing.trial;
-  return trial && !trial->has_started &&
-         std::ranges::any_of(context_.catalog().of(request.world).objects, [&](const auto& each) {
+  const record::WorldCatalog& stored = context_.catalog().of(request.world);
+  return trial && !trial->has_started && std::ranges::any_of(stored.objects, [&](const auto& each) {
            return each.second.state == State::kLive && each.second.saved &&
                   each.second.saved->checkpoint.name == request.asked.name &&
+                  !record::is_left_behind(stored, each.second.saved->checkpoint, false) &&
                   !uses_.contains({request.world, request.incarnation, each.first});
          });
 }
@@ -284,7 +285,7 @@ std::optional<Answer> Store::refuse_or_warn_of_unclaimed(const Request& request)
   const record::Record& record = *context_.record;
   const Checkpoint* passed = asked_.passed_by(context_, request.world, request.incarnation, request.asked.object);
   if (!passed && !has_renamed_on_resizing(request)) return std::nullopt;
-  if (record.resizing.trial && record.worlds.at(request.world).progressed_in < record.resizing.trial->since)
+  if (record.trial())
     return Answer{.answer = refusal(HALYARD_MISMATCH,
                                     "the checkpoint object has had another name or description before the job was "
                                     "resized; leave the numbers of ranks and hosts, and the blocks, out of them")};

@@ -23,6 +23,7 @@ const Checkpoint* AskedObjects::passed_by(const Context& context, record::WorldI
   for (const auto& [id, stored] : context.catalog().of(world).objects) {
     if (stored.state != record::StoredObject::State::kLive) continue;
     const Checkpoint& saved = stored.saved.value().checkpoint;
+    if (record::is_left_behind(context.catalog().of(world), saved, false)) continue;
     const auto known = asked->second.find(id);
     if (std::cmp_equal(saved.members, saved.world_ranks) && known != asked->second.end() &&
         known->second.turn >= of_last.turn)

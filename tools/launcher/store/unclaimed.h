@@ -14,7 +14,7 @@ class AskedObjects {
   void drop_ended(const record::Record& record);
 
   // The checkpoint of the whole job's latest saved object, if this incarnation asks for a new object before that one.
-  // Earlier ones do not count, since a sweep may skip its finished shots.
+  // Earlier ones do not count, since a sweep may skip its finished shots, nor do inner ones that their loop has passed.
   const Checkpoint* passed_by(const Context& context, record::WorldId world, Incarnation incarnation,
                               record::ObjectId object) const;
 

@@ -89,8 +89,20 @@ void StepWatch::look_at_rank(const RankProcess& process, bool is_host_excused) {
   clock.alone = std::move(alone);
 }
 
+// One sync of a large file shows no progress, so it gets the longest of the times that the user has allowed.
+bool StepWatch::is_stuck_in_programs_work(const RankProcess& process) {
+  WorkClock& clock = work_clocks_[process.rank()];
+  const inspect::Reader* page = page_of(process);
+  const uint64_t progress = page ? mix(progress_of(process), page->counters().programs_work_done.get()) : 0;
+  const bool is_still =
+      page && page->counters().programs_work.get() != 0 && progress == clock.progress && !host_.output.full();
+  clock = {progress, is_still ? clock.still_for + period_ : 0s};
+  const Settings& settings = host_.settings;
+  return clock.still_for >= std::max({settings.step_timeout, settings.outside_timeout, settings.startup_timeout});
+}
+
 std::optional<record::Standstill> StepWatch::standstill() const {
-  return standstill_ && digest_of_progress() == progress_ ? standstill_ : std::nullopt;
+  return standstill_ && (digest_of_progress() == progress_ || !standstill_->stuck.empty()) ? standstill_ : std::nullopt;
 }
 
 // Time is counted in looks, so a pause of the launcher, as after Ctrl-Z, adds next to none.
@@ -101,7 +113,9 @@ void StepWatch::look() {
   // A reader that has stalled holds up ranks that print, and no restart would cure that.
   const bool is_host_excused = ranks_.is_starting() || host_.output.full();
   bool is_any_excused = is_host_excused;
+  record::TaskSet stuck;
   for (const auto& [rank, process] : ranks_.processes()) {
+    if (is_stuck_in_programs_work(process)) stuck.add(rank);
     look_at_rank(process, is_host_excused);
     is_any_excused |= is_excused(process);
     if (const inspect::Reader* page = page_of(process)) is_in_loop |= page->counters().open_loops.get() != 0;
@@ -110,12 +124,13 @@ void StepWatch::look() {
 
   const auto is_past = [&](Duration timeout) { return timeout != 0s && still_for_ >= timeout; };
   record::Standstill found{is_in_loop, is_past(host_.settings.step_timeout), is_past(host_.settings.outside_timeout)};
+  found.stuck = stuck;
   // Ranks outside any loop may wait for hours while others step, and their report should then stay the same.
   if (standstill_ && standstill_->is_past_step_timeout == found.is_past_step_timeout &&
-      standstill_->is_past_outside_timeout == found.is_past_outside_timeout)
+      standstill_->is_past_outside_timeout == found.is_past_outside_timeout && standstill_->stuck == stuck)
     return;
   standstill_.reset();
-  if (!found.is_past_step_timeout && !found.is_past_outside_timeout) return;
+  if (!found.is_past_step_timeout && !found.is_past_outside_timeout && stuck.empty()) return;
   for (const auto& [rank, process] : ranks_.processes()) found.ranks[place_of(process)].add(rank);
   standstill_ = std::move(found);
 }

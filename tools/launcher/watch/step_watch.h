@@ -26,9 +26,15 @@ class StepWatch {
     Duration still_for{};
     std::optional<record::StillGroup> alone;  // once it is past the deadline
   };
+  // Of a save's or a restore's wait for the program's files or functions.
+  struct WorkClock {
+    uint64_t progress = 0;
+    Duration still_for{};
+  };
 
   void look();
   void look_at_rank(const RankProcess& process, bool is_host_excused);
+  bool is_stuck_in_programs_work(const RankProcess& process);
   uint64_t progress_of(const RankProcess& process) const;
   uint64_t digest_of_progress() const;
   const inspect::Reader* page_of(const RankProcess& process) const;
@@ -41,6 +47,7 @@ class StepWatch {
   const Duration period_;
   std::map<Rank, inspect::Reader> pages_;
   std::map<Rank, RankClock> clocks_;
+  std::map<Rank, WorkClock> work_clocks_;
   uint64_t progress_ = 0;  // at the latest look
   Duration still_for_{};
   std::optional<record::Standstill> standstill_;

@@ -528,6 +528,7 @@ void WorldPart::on_checkpoint_report(RankProcess& process, const Report& report,
   const Rank rank = process.rank();
   switch (report.kind) {
     case Report::Kind::kRestoreRefused:
+      if (attachment) recut_.needed = record::Shape::read(attachment);
       return duties_.note_progress(WorldReport::Progress::kRefused);
     case Report::Kind::kGridTakesCuts:
       return recut_.add_grid(report.step);

@@ -32,7 +32,8 @@ void DeclaredLoop::compare(Agreement& agreement, const archive::NotesOfParts& sa
   if (is_recut) share_after_recut(agreement);
   for (const auto& [name, length] : plain_lengths)
     notes.files.emplace(name, DeclaredNote{.state = DeclaredNote::State::kPlain, .bytes = {length}});
-  agreement.attempt([&] { found_ = files_.compare(notes, is_of_this_job, [&] { session_.check(); }); });
+  const ProgramsWork reading(session_);
+  agreement.attempt([&] { found_ = files_.compare(notes, is_of_this_job, [&] { reading.note_progress(); }); });
 }
 
 // Any member may now be the one that opens a file. The first answers for those that none opens.
@@ -62,7 +63,8 @@ void DeclaredLoop::restore(uint64_t step) {
   phase_ = Phase::kBeforeAnyCall;
   first_step_ = step;
   latest_step_.reset();
-  files_.restore(session_.identity(), std::exchange(found_, {}), [&] { session_.check(); });
+  const ProgramsWork copying(session_);
+  files_.restore(session_.identity(), std::exchange(found_, {}), [&] { copying.note_progress(); });
 }
 
 void DeclaredLoop::start() {
@@ -82,7 +84,8 @@ void DeclaredLoop::put_back() {
 void DeclaredLoop::on_rare_call(uint64_t step, bool is_step) {
   const OwnWork work(session_);
   const uint64_t loop = session_.identity();
-  const auto progress = [&] { session_.check(); };
+  const ProgramsWork copying(session_);
+  const auto progress = [&] { copying.note_progress(); };
   if (phase_ == Phase::kAfterASaveByHand) {
     phase_ = Phase::kInSteps;
     if (is_step && step == call_.step) files_.look_for_late_writes(loop);

@@ -120,6 +120,15 @@ Course course_of(const WorldCatalog& stored, const StoredObject& object, const C
   return last.label.work == next.label.work ? Course::kResumed : Course::kFresh;
 }
 
+void note_new_work(World& world, const WorldCatalog& stored, ObjectId saved, bool repeats_step) {
+  const Course course = stored.objects.at(saved).course;
+  const bool is_behind = world.new_work_in != world.incarnation && saved != world.foremost &&
+                         entry_or_empty(stored.objects, world.foremost).state == State::kLive;
+  if (course == Course::kRepeated || (course == Course::kResumed && (is_behind || repeats_step))) return;
+  world.foremost = saved;
+  if (!repeats_step) world.new_work_in = world.incarnation;
+}
+
 // A task that has no place among the hosts is given one in the ring.
 std::vector<Seat> seats_in(const Record& record, WorldId world, const Ring& ring) {
   const auto found = record.worlds.find(world);
@@ -223,6 +232,7 @@ struct CatalogEditor {
     object.commit_save(change.saved, course_of(stored, object, next), catalog.object(world, next.outer).saved);
     if (catalog.saves_until_relief > 0) --catalog.saves_until_relief;
     if (!repeats_step && object.course != Course::kRepeated) record.note_progress(world);
+    note_new_work(record.worlds.at(world), stored, id.object, repeats_step);
     if (!repeats_step && object.course == Course::kResumed) record.worlds.at(world).unresumed = {};
     forget_what_is_left_behind(stored, static_cast<Incarnation>(id.stamp.incarnation));
   }
