@@ -38,6 +38,8 @@ The store now refuses an object on trial whose namesake has a checkpoint. A *nam
 
 **Another:** that ranks which step have started. A finished loop repeats its last steps before a later one restores, so a refused restore now ends a trial whenever it comes.
 
+Later testers found [three more ways](bugs/new-shape-could-not-go-back.md) in which a trial ended too soon.
+
 ## Reading each part once
 
 The first version did as a resumption from files does: each member fetched, checked and decoded every part that touches its block. Ghost cells make that up to 27 parts, for one layer of cells from most of them.

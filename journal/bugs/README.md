@@ -27,7 +27,6 @@ These can hang or end a job, or cost time:
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
 - [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)
-- [A job goes wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
 - [A drain waits 10 s for a group that has finished its shot](drain-between-shots.md)
 - [The watch on files troubled right programs](watch-troubles-right-programs.md)
 - [A line that spans a save can be split](unfinished-line-at-a-save.md)
@@ -126,6 +125,14 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A save that 0.1 never finished makes `verify` and `export` fail for good](cut-old-save-fails-verify-and-export-for-good.md)
 - [A kill in a loop's first save makes `upgrade` fail for good, and the job is refused](upgrade-fails-for-good-after-a-cut-first-save.md)
 - [After `upgrade`, a once lost host's disk keeps two old checkpoints, and no save reaches the disks](upgraded-lost-hosts-disk-stays-full.md)
+- [The Slurm script, `make install` and `halyard trace` each failed in one setting](three-tools-in-other-places.md)
+- [Saves were refused for memory that was free, and a limit went unseen](free-memory-was-misread.md)
+- [A drain in an inner loop repeated the outer loop's steps](drain-in-an-inner-loop.md)
+- [The deadlines missed a hung save, and ended a healthy set-up](deadlines-and-saves.md)
+- [Guests, relays and ranges followed the command line](resized-job-followed-its-command.md)
+- [A balanced job could not resume its second loop](balanced-job-could-not-resume.md)
+- [A job ended where its new shape should have gone back](new-shape-could-not-go-back.md)
+- [A job went wrong on another shape, or on other people's machines](other-shapes-and-machines.md)
 - [A job that has shrunk loses its checkpoint with under a third of its machines](shrunk-job-loses-its-checkpoint-with-a-rack.md)
 - [A job that shrank left snapshots of two shapes](shrinking-mixed-the-ranks-snapshots.md)
 - [A recut swapped two fields, and filled traces with heap memory](recut-took-state-unchecked.md)

@@ -5,4 +5,4 @@
 | Program | What happens | Cause |
 |---|---|---|
 | Two `Shots` with different names, whose first sums have the same arguments | The second's first `steps` is refused: "another checkpoint object of these members has had the name". | `Identities::claim` goes by the steps of the loops around an object, and not by their names. |
-| One that adds its entries in another order at each start | It restarts, but a resizing fails with "was not saved, or not in that turn", and the job goes back. | A recut needs the entries in the saved order. |
+| One that adds its entries in another order at each start | It restarted, but a resizing failed. | A recut needed the entries in the saved order. [Fixed](recut-took-state-unchecked.md). |

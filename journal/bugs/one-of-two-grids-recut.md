@@ -8,6 +8,6 @@
 
 **Fix.** A grid refuses cuts that match its cells and not its limits, so the job goes back. The launcher is shown the largest `min_block_cells`, and does not move the cuts of grids whose `blocks` differ.
 
-**Left.** A stricter grid that is first made long after the cuts have moved is refused then, which can end the job.
+A stricter grid that is first made long after the cuts have moved is refused then, and the job [goes back to its first shape](new-shape-could-not-go-back.md).
 
 **Test.** `resize.ByHand`, for the refusal.
