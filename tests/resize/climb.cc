@@ -200,7 +200,7 @@ void make_steps(halyard_checkpoint checkpoint, Field& field, uint64_t& step, uin
 void run_bound_loop(Field& field, uint64_t step) {
   static uint64_t own = 0;
   const halyard_checkpoint_options options{
-      .size = sizeof options, .name = "bound", .description = "any size", .directory = folder.c_str()};
+      .size = sizeof options, .directory = folder.c_str(), .name = "bound", .description = "any size"};
   halyard_checkpoint bound = nullptr;
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &bound));
   must(halyard_checkpoint_add(bound, "own", &own, sizeof own));
