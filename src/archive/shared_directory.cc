@@ -117,7 +117,7 @@ class SharedDirectory::Protocol {
   IdWords enter(const Start& start);
   History take_inventory(const std::vector<IdWords>& seen);
   std::optional<Manifest> first_whole_manifest(const std::vector<Held>& among);
-  std::optional<PartFile> open_part(const Manifest& manifest, size_t member, bool is_for_recut);
+  std::optional<PartFile> open_part(const Manifest& manifest, size_t member, bool is_for_recut) const;
   bool read_state(const Manifest& manifest, ByteSpan state);
 
   bool may_write() { return parts_.has_gate() && (!leads() || manifests_.has_gate()) && is_open_; }
@@ -292,14 +292,15 @@ std::optional<Manifest> SharedDirectory::Protocol::first_whole_manifest(const st
 
 // Throws unless the part can be restored as it is, or cut anew.
 std::optional<PartFile> SharedDirectory::Protocol::open_part(const Manifest& manifest, size_t member,
-                                                             bool is_for_recut) {
+                                                             bool is_for_recut) const {
   const std::filesystem::path file = part_path(object(), manifest.id, member);
   std::optional<PartFile> part = reading(file, [&] { return PartFile::open(object(), manifest, member); });
   const Cut own{options_.layout, options_.owner.ranks.size()};
   if (!part) return part;
-  restored_layout_ = part->layout();
-  if (const Cut found{part->layout(), manifest.parts.size()}; is_for_recut || difference(found, own))
+  if (const Cut found{part->layout(), manifest.parts.size()}; is_for_recut || difference(found, own)) {
+    if (options_.on_misfit && member == 0 && leads()) options_.on_misfit(found.layout);
     refuse_if_differs(file, obstacle_to_recut(found, own));
+  }
   return part;
 }
 
@@ -313,7 +314,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
     if (manifest.parts.size() != options_.owner.ranks.size()) return kCutOtherwise;
     const std::optional<PartFile> part = open_part(manifest, options_.member, false);
     if (part && difference(part->layout(), options_.layout)) return kCutOtherwise;
-    if (part) restored_notes_ = {{0, part->layout().notes()}};
+    if (part) restored_layout_ = part->layout(), restored_notes_ = {{0, part->layout().notes()}};
     if (part) restored_former_inputs_ = part->layout().provenance().former_inputs;
     return part && read(*part, options_.member, state) ? kRestored : kDamaged;
   };
@@ -328,6 +329,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
       rounds_, manifest.parts.size(), options_.layout, state,
       [&](size_t member, UsePart use) {
         const std::optional<PartFile> part = open_part(manifest, member, true);
+        if (part) restored_layout_ = part->layout();
         if (part) add_inputs(restored_former_inputs_, part->layout().provenance().former_inputs);
         if (part && member % rounds_.members() == rounds_.member()) restored_notes_[member] = part->layout().notes();
         return part && reading(part_path(object(), manifest.id, member), [&, &file = *part] { return file.show(use); });

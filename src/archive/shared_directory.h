@@ -63,6 +63,8 @@ class SharedDirectory {
     Asks asks{};          // this job's, which opening notes
     // It is called for each claim that member 0 has made.
     std::function<void(const LastingClaim& claim, uint64_t mount)> on_claimed{};
+    // Likewise when member 0 has opened the first part, and that is of other blocks.
+    std::function<void(const Layout& found)> on_misfit{};
   };
 
   // Claims the name, fences earlier incarnations and jobs, and finds what they have saved. It throws HALYARD_MISMATCH
@@ -83,7 +85,7 @@ class SharedDirectory {
   // Whether that state has been cut anew, and so has gaps. See recut.h.
   bool has_recut() const;
   const GapValues& gaps() const;
-  // The layout with which it was saved, or that of one of the parts from which it was cut, or which was refused.
+  // The layout with which it was saved, or that of one of the parts from which it was cut.
   const Layout& restored_layout() const;
   const NotesOfParts& restored_notes() const;
   // Of the parts that those notes are of, and of any other that this member has read.

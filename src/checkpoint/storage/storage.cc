@@ -91,11 +91,8 @@ void Storage::withdraw_ask() {
 
 Storage::Loaded Storage::load(ConcernsOf concerns_of) {
   Loaded loaded;
-  if (const std::optional<Error> error = shared_error_of([&] { find(loaded, concerns_of); })) {
+  if (const std::optional<Error> error = shared_error_of([&] { find(loaded, concerns_of); }))
     loaded.error = error, loaded.concerns = {};
-    const archive::SharedDirectory* files = directory_.files();
-    if (files && !files->restored_layout().entries().empty()) misfit_ = files->restored_layout();
-  }
   session_.check();
   if (loaded.error) return loaded;
   if (loaded.origin != HALYARD_ORIGIN_MEMORY || loaded.is_unwritten)
@@ -292,6 +289,7 @@ void Storage::open_directory(bool was_used, bool has_state) {
         const Fd envelope = socket_with(std::as_bytes(std::span(claim.file.native())), &claim.lock, other_end);
         link.call_back([&] { notify({.kind = StoreRequest::Kind::kClaim, .count = mount}, &envelope); });
       };
+    options.on_misfit = [this, &link](const archive::Layout& found) { link.call_back([&] { misfit_ = found; }); };
     files = std::make_unique<archive::SharedDirectory>(std::move(options), link);
   });
   count_ = std::max(count_, directory_.files()->history().highest_count());
