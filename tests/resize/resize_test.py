@@ -245,7 +245,9 @@ class GoingBack(ResizeTest):
         self.assertRegex(said, r"'climb-3' starts afresh, though .* holds step \d+ of 'climb-2'")
 
     def test_a_shape_that_fails_after_it_has_saved_is_given_up_in_place_of_the_job(self) -> None:
-        job = self.climb("cells=24", "every=5", options=["--restarts", 2], ranks=3)
+        job = self.climb("cells=24", "every=5", hosts=0, ranks=3)
+        job.hosts, job.options = 3, ["run", "--restarts", 2]
+        job.start_all([])
         job.await_steps(3)
         for ranks in 4, 5:
             self.resize(job, "-n", ranks)
