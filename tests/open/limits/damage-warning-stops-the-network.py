@@ -16,7 +16,10 @@ def scenario():
     job.launch(0, 0)
     job.output = "output"
     job.launch(1, 1)
-    count = lambda name: len(open(name).readlines()) if os.path.exists(name) else 0
+
+    def count(name):
+        return len(open(name).readlines()) if os.path.exists(name) else 0
+
     assert wait(lambda: count("printing") and count("steps") > 200, 30)
     if not CONTROL:
         rules(["ip length > 1000 numgen random mod 100 < 1 meta l4proto tcp @th,1200,8 set @th,1200,8 ^ 4"])

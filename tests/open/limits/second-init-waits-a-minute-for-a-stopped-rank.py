@@ -18,7 +18,8 @@ def scenario():
     open("go", "w").close()
     wait(lambda: len(job.lines("told")) >= 2, float(os.environ.get("PATIENCE", 10)))
     took = now() - began
-    return took < float(os.environ.get("LIMIT", 5)), f"{len(job.lines('told'))} of 2 callers of halyard_init had an answer {took:.1f} s after the stop {job.lines('told')[:1]}"
+    told = job.lines("told")
+    return took < float(os.environ.get("LIMIT", 3)), f"{len(told)} of 2 callers of halyard_init had an answer {took:.1f} s after the stop {told[:1]}"
 
 
 main("joins_twice.c", scenario)
