@@ -46,7 +46,7 @@ module halyard_files
       integer(c_int), value :: unit
     end function
 
-    integer(c_int) function c_file_release(descriptor, error) bind(c, name='halyard_private_file_release')
+    integer(c_int) function c_file_release(descriptor, error) bind(c, name='halyard_private_file_close')
       import
       integer(c_int), value :: descriptor, error
     end function

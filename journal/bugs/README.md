@@ -118,6 +118,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [What a program puts around a declared file lost bytes, or stopped its restart](what-lies-around-a-declared-file.md)
 - [Choices, former inputs, skipped saves and shots went wrong at their edges](checkpoint-rules-at-their-edges.md)
 - [`--resume-step` for a task is forgotten if the survey is stopped before that task's turn](resume-step-of-a-waiting-task-is-forgotten.md)
 - [`upgrade` of format 2 drops the command, so a job resumes another command's work](upgrade-gives-a-job-another-commands-work.md)

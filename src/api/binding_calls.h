@@ -54,7 +54,9 @@ HALYARD_API void halyard_private_set_free_watcher(void (*watcher)(void* block, s
  * `error` is the errno of a write whose bytes the runtime has dropped, or 0. */
 HALYARD_API halyard_status halyard_private_file_adopt(const char* path, int descriptor, halyard_flush_function flush,
                                                       void (*seek)(void* argument, uint64_t offset), void* argument);
-HALYARD_API halyard_status halyard_private_file_release(int descriptor, int error);
+HALYARD_API halyard_status halyard_private_file_close(int descriptor, int error);
+// The same with no error. Programs have the Fortran module of 0.3.0 linked in, which calls it.
+HALYARD_API halyard_status halyard_private_file_release(int descriptor);
 /* For a flusher, which has found that a compressor holds some of a declared file's bytes. */
 HALYARD_API void halyard_private_file_note_buffer(int descriptor);
 /* As halyard_checkpoint_add_pointer, where `measure` gives the bytes that lie side by side in the present array. */

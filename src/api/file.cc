@@ -111,15 +111,17 @@ halyard_status halyard_private_file_adopt(const char* path, int descriptor, haly
   });
 }
 
-halyard_status halyard_private_file_release(int descriptor, int error) {
+halyard_status halyard_private_file_close(int descriptor, int error) {
   return guarded([&] { release_descriptor(descriptor, error); });
 }
+
+halyard_status halyard_private_file_release(int descriptor) { return halyard_private_file_close(descriptor, 0); }
 
 void halyard_private_file_note_buffer(int descriptor) { OutputFiles::of_process().declared().note_buffer(descriptor); }
 
 halyard_status halyard_file_close_descriptor(int descriptor) {
   const Fd closed(descriptor);
-  return halyard_private_file_release(descriptor, 0);
+  return halyard_private_file_release(descriptor);
 }
 
 halyard_status halyard_file_add(const char* path, halyard_flush_function flush, void* argument) {

@@ -296,6 +296,13 @@ class Wrappers(FilesTest):
         self.assertEqual((status, errors.count("is written through a compressor")), (0, 1), errors)
         self.assert_in_doubt(self.job("8"), "at rank 0, the file '0' is written through a compressor")
 
+    def test_so_is_a_zip_archive_that_stays_open(self) -> None:
+        self.program("""
+            import zipfile
+            with halyard.open_file(str(halyard.rank()), "wb") as packed, zipfile.ZipFile(packed, "w") as archive:
+                loop(saving(), lambda step: (archive.writestr(str(step), "bytes"), reach(step)))""")
+        self.assert_in_doubt(self.job("8"), "at rank 0, the file '0' is written through a compressor")
+
     def test_a_write_that_has_failed_stays_failed(self) -> None:
         self.program("""
             import resource

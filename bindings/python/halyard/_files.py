@@ -2,6 +2,8 @@
 from __future__ import annotations
 
 import atexit
+import codecs
+import contextlib
 import errno
 import functools
 import io
@@ -37,7 +39,9 @@ def _follow_going_back(argument: Any, length: int) -> None:
     """A buffer remembers its offset, and an encoder whether it has written a byte order mark."""
     if (file := _opened.get(int(ffi.cast("uintptr_t", argument)))) is not None:
         for stream in filter(None, (file, *(each() for each in wrappers.get(file.fileno(), ())))):
-            if isinstance(getattr(stream, "buffer", stream), io.BufferedWriter) and not stream.closed:  # and not a compressor
+            if isinstance(stream, codecs.StreamWriter):
+                stream.encode("") if length else stream.reset()
+            elif isinstance(getattr(stream, "buffer", stream), io.BufferedWriter) and not stream.closed:  # and not a compressor
                 stream.seek(0, os.SEEK_END)
 
 
@@ -67,8 +71,8 @@ class Raw(io.FileIO):
             raise OSError(error, os.strerror(error))
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        """NumPy writes through a copy of the descriptor, and then seeks to its end."""
-        if offset < (self.tell() if whence == os.SEEK_SET else 0):
+        """NumPy writes through a copy of the descriptor, and then seeks to its end. zipfile takes any seek for leave to go back."""
+        if offset < (self.tell() if whence == os.SEEK_SET else 0) or sys._getframe(1).f_globals.get("__name__") == "zipfile":
             raise io.UnsupportedOperation(f"{self.name!r} is written from start to end; use halyard.add_file for one that is not")
         return super().seek(offset, os.SEEK_SET if whence == os.SEEK_SET else os.SEEK_CUR)
 
@@ -77,10 +81,35 @@ class Raw(io.FileIO):
 
     def close(self) -> None:
         if not self.closed:
-            status = private.halyard_private_file_release(self.fileno(), self.error)
+            status = private.halyard_private_file_close(self.fileno(), self.error)
             _flushes.pop(self.key, None)
             super().close()
             check(status)
+
+
+def _hand_on(inner: Any) -> Any:
+    """What has been detached from a declared file now stands for it."""
+    declared[inner.fileno()] = _opened[getattr(inner, "raw", inner).key] = inner
+    return inner
+
+
+class _Buffer(io.BufferedWriter):
+    def detach(self) -> Any:
+        return _hand_on(super().detach())
+
+
+class _Text(io.TextIOWrapper):
+    def detach(self) -> Any:
+        return _hand_on(super().detach())
+
+
+def by_identity() -> dict[tuple[int, ...], int]:
+    """The descriptors of the open ones, by their inodes and devices."""
+    found = {}
+    for descriptor, file in list(declared.items()):
+        with contextlib.suppress(OSError, ValueError):
+            found[os.fstat(file.fileno())[1:3]] = descriptor
+    return found
 
 
 def open_file(path: str | os.PathLike[str], mode: Literal["w", "wb"] = "w", *, encoding: str | None = None,
@@ -100,9 +129,9 @@ def open_file(path: str | os.PathLike[str], mode: Literal["w", "wb"] = "w", *, e
         raise
     raw = Raw(descriptor, "w")
     raw.name, raw.key = os.fspath(path), key
-    file: IO[Any] = io.BufferedWriter(raw)
+    file: IO[Any] = _Buffer(raw)
     if mode != "wb":
-        file = io.TextIOWrapper(file, encoding or "locale", newline=newline)
+        file = _Text(file, encoding or "locale", newline=newline)
     declared[descriptor] = _opened[key] = file
     _flushes[key] = lambda: raw.flush_from(_opened.get(key))
     return file

@@ -33,7 +33,7 @@ ffi.cdef("halyard_status halyard_private_checkpoint_step_and_save(halyard_checkp
 ffi.cdef("halyard_status halyard_private_checkpoint_get_job(halyard_checkpoint, uint64_t*, bool*);")
 ffi.cdef("halyard_status halyard_private_checkpoint_ignore_blocks(halyard_checkpoint);")
 ffi.cdef("halyard_status halyard_private_time_step(int64_t);")
-ffi.cdef("halyard_status halyard_private_file_release(int, int);")
+ffi.cdef("halyard_status halyard_private_file_close(int, int);")
 ffi.cdef("halyard_status halyard_private_file_adopt(const char*, int, halyard_flush_function, void (*)(void*, uint64_t), void*);")
 ffi.cdef("void halyard_private_file_note_buffer(int);")
 private: Any = _opened

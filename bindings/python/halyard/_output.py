@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import atexit
+import codecs
 import errno
 import gc
 import io
@@ -19,6 +20,7 @@ from ._library import ffi, private
 
 _FLUSHED, _NOT_FLUSHED, _DOES_NOT_MATTER = 1, 3, 4  # as in src/checkpoint/files/flush.h
 _OWN_BUFFERS = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO
+_ARCHIVES = ("tarfile", "_Stream"), ("zipfile", "ZipFile")  # which hold bytes or an index back, and are no streams
 
 _streams: list[weakref.ref[Any]] = []  # the collector lists none that it has frozen since
 _frozen = 0  # how many objects it had frozen at the last search
@@ -52,6 +54,9 @@ def _reachable_after_a_freeze() -> list[Any]:
 def _buffered_streams() -> list[Any]:
     """Python keeps no list of them, and nothing shows that one has been made for a file that was open already."""
     kinds = set(with_subclasses(*_OWN_BUFFERS, io.BufferedIOBase, logging.StreamHandler))
+    if _files.declared:
+        archives = [getattr(sys.modules[module], name) for module, name in _ARCHIVES if hasattr(sys.modules.get(module), name)]
+        kinds.update(with_subclasses(codecs.StreamWriter, *archives))
     objects = _reachable_after_a_freeze() + [stream() for stream in _streams]
     # A thread that is building a tuple fails if another refers to that. So the list is filled, searched and emptied
     # within one call into C, which keeps the GIL.
@@ -81,35 +86,49 @@ def _flush_stream(stream: Any, is_alone: bool) -> int:
     return _FLUSHED
 
 
+def _descriptor_of(stream: Any) -> int:
+    if isinstance(stream, logging.StreamHandler):
+        return stream.stream.fileno()
+    if isinstance(stream, (io.IOBase, codecs.StreamWriter)):
+        return stream.fileno()
+    if getattr(stream, "closed", False) or stream.mode == "r":
+        raise ValueError("this archive is not being written")
+    return (stream.fileobj if hasattr(stream, "fileobj") else stream.fp).fileno()
+
+
+def _flush_wrapper(stream: Any, descriptor: int, is_alone: bool) -> None:
+    """The library flushes a declared file, but not what the program has put around it, or around a copy of its descriptor."""
+    _files.wrappers.setdefault(descriptor, []).append(weakref.ref(stream))
+    if not isinstance(stream, codecs.StreamWriter) and _flush_stream(stream, is_alone) == _NOT_FLUSHED:
+        private.halyard_private_file_note_buffer(descriptor)
+
+
 def _flush(descriptors: Any, flushed: Any, count: int) -> int:
     places = {descriptor: place for place, descriptor in enumerate(descriptors[0:count] if count else [])}
     is_alone = sum(each.name != "halyard-interrupt" for each in threading.enumerate()) == 1
     outcomes = bytearray(count)
+    declared = _files.by_identity()
     _files.wrappers.clear()
     for stream in _buffered_streams():
         try:  # a context manager would double the time that thousands of files take
-            is_log = isinstance(stream, logging.StreamHandler)
-            descriptor = (stream.stream if is_log else stream).fileno()
+            descriptor = _descriptor_of(stream)
+            place = places.get(descriptor)
+            original = declared.get(os.fstat(descriptor)[1:3]) if declared and place is None else None
         except (AttributeError, ValueError, OSError):
             continue
-        place = places.get(descriptor)
-        # The library flushes a declared file, but not a wrapper that the program has put around it.
-        if place is None and (is_log or type(stream) is _files.Raw or _files.declared.get(descriptor, stream) is stream):
-            continue
+        is_log = isinstance(stream, logging.StreamHandler)
         try:
-            outcome = _DOES_NOT_MATTER if is_log else _flush_stream(stream, is_alone)
+            if place is not None and (is_log or isinstance(stream, io.IOBase)):
+                outcome = _DOES_NOT_MATTER if is_log else _flush_stream(stream, is_alone)
+                outcomes[place] = max(outcomes[place], outcome if descriptor > 2 else 0)
+            elif original is not None and not is_log and type(stream) is not _files.Raw and _files.declared.get(original) is not stream:
+                if not isinstance(stream, io.IOBase) or stream.writable():
+                    _flush_wrapper(stream, original, is_alone)
         except (AttributeError, ValueError):
             continue  # another thread has closed it
         except OSError as error:
             if descriptor != 1 or stat.S_ISREG(os.fstat(1).st_mode):
                 return error.errno or errno.EIO
-            continue
-        if place is None:
-            _files.wrappers.setdefault(descriptor, []).append(weakref.ref(stream))
-            if outcome == _NOT_FLUSHED:
-                private.halyard_private_file_note_buffer(descriptor)
-        if place is not None and descriptor > 2 and outcome > outcomes[place]:
-            outcomes[place] = outcome
     if count:
         ffi.memmove(flushed, outcomes, count)
     _job.flush_streams()

@@ -73,7 +73,7 @@ std::string_view what_and_cure(FileDoubt doubt) {
              "already; open it before the loop's first step call, or before the restore if there are no step calls";
     case kBehindBuffer:
       return "is written through a compressor, which cannot go back to a checkpoint; compress it once it is closed, or "
-             "close the compressor before each checkpoint call";
+             "write gzip, and close the compressor before each checkpoint call";
     case kWrittenAfterSave:
       return "is written between a save by hand and the next step call, which a restart does not repeat; write a "
              "step's "

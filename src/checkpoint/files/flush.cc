@@ -283,6 +283,16 @@ bool is_open_here(const struct stat& facts) {
   return std::ranges::any_of(open_descriptors(), leads_there);
 }
 
+// All of the library's close on an exec.
+std::set<std::pair<dev_t, ino_t>> files_with_bare_copies() {
+  std::vector<int> copies = open_descriptors();
+  std::erase_if(copies, [](int each) { return fcntl(each, F_GETFD) != 0 || !is_own_file(fcntl(each, F_GETFL)); });
+  if (!copies.empty()) for_each_stream([&](FILE* stream) { std::erase(copies, StreamLook(stream).descriptor); });
+  std::set<std::pair<dev_t, ino_t>> files;
+  for (const int descriptor : copies) files.insert(file_behind(descriptor));
+  return files;
+}
+
 bool has_open_output_file() {
   return std::ranges::any_of(list_outputs(), [](const Output& each) {
     return each.is_file() && each.facts.st_nlink > 0 && !is_inherited(each.facts);

@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <vector>
 
 namespace halyard::checkpoint {
@@ -59,5 +60,8 @@ bool is_inherited(const struct stat& facts);
 bool is_pipe_of_a_c_stream(const struct stat& facts);
 // Whether the program has no other thread, so that a buffer with no lock may be flushed.
 bool is_only_thread();
+
+// The declared files of whose descriptors the program has made a copy with dup, which no C stream has.
+std::set<std::pair<dev_t, ino_t>> files_with_bare_copies();
 
 }  // namespace halyard::checkpoint

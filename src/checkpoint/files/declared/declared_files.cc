@@ -151,7 +151,7 @@ void DeclaredFiles::record_as_closed(Open& open, bool is_kept) {
   using enum ClosedFiles::Record::Origin;
   const std::optional<DeclaredNote> note = complete(open);
   if (!note) return;
-  const bool has_keeper = is_kept || (!open.is_of_a_step && open.file.swap_link_for_copy());
+  const bool has_keeper = is_kept || (!open.is_of_a_step && !is_work_done_ && open.file.swap_link_for_copy());
   closed_.put(open.file.name(), {.note = *note,
                                  .origin = open.incarnation == incarnation_ ? kOpened : kOpenedBeforeGoingBack,
                                  .keeper = has_keeper ? std::optional<std::string>("") : std::nullopt,
@@ -282,6 +282,7 @@ void DeclaredFiles::take_names_again() {
 
 DeclaredFiles::Loop& DeclaredFiles::enter(uint64_t loop) {
   has_begun_a_loop_ = true;
+  is_work_done_ = false;
   if (has_put_back_) take_names_again();
   close_released_files();
   return loops_[loop] = {.latest_saves = {saves_, saves_}};
@@ -317,6 +318,15 @@ void DeclaredFiles::at_first_call(uint64_t loop, bool ends_prologue) {
     flush_open_files();
     for (const auto& [name, open] : open_) open->prologues[loop].end = open->file.length();
   });
+}
+
+void DeclaredFiles::look_for_compressors() {
+  std::optional<std::set<std::pair<dev_t, ino_t>>> copied;
+  for (const OpenPointer& open : open_files())
+    open->is_behind_buffer |= open->file.seems_behind_compressor([&] {
+      if (!copied) copied = files_with_bare_copies();
+      return copied->contains({open->file.identity().device, open->file.identity().inode});
+    });
 }
 
 void DeclaredFiles::save_open_file(Open& open, uint64_t loop, DeclaredSave& save) {
@@ -372,6 +382,7 @@ DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point, cons
     for (const auto& [name, awaited] : awaited_)
       if (awaited.note.owner != DeclaredNote::Owner::kWhoeverOpens) save.notes.files[name] = awaited.note;
     flush_open_files();
+    look_for_compressors();
     ClosedFiles::Sight with_added = sight;
     for (std::string& name : added_.regular_files()) with_added.held.insert(std::move(name));
     closed_.save({save, saves_, with_added, [&](uint64_t first, uint64_t end) { return may_go_back_to(first, end); }});
@@ -477,6 +488,7 @@ void DeclaredFiles::finalize() {
     confirm_doubts();
     throw_if_failed(added_.sync_all());
     drop_links();
+    is_work_done_ = true;
   });
 }
 
@@ -513,6 +525,7 @@ void DeclaredFiles::end(bool is_finalized) {
     if (!added_.is_empty()) flush_c_streams();  // which exit would do only after this
     throw_if_failed(added_.sync_all());
     remove_side_files();
+    is_work_done_ = true;
   });
 }
 

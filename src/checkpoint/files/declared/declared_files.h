@@ -134,6 +134,7 @@ class DeclaredFiles {
   std::vector<std::string> mark_late_writes(Loop& loop);
   void mark_end(const OpenFile& file, const Loop& loop);
   std::optional<DeclaredNote> complete(Open& open);
+  void look_for_compressors();
   void save_open_file(Open& open, uint64_t loop, DeclaredSave& save);
   bool is_any_loop_in_steps() const;
   bool may_go_back_to(uint64_t first_save, uint64_t end) const;
@@ -180,6 +181,7 @@ class DeclaredFiles {
   std::set<std::string> warned_of_;
   bool has_begun_a_loop_ = false, has_had_calls_ = false, is_only_rank_ = false;
   bool has_left_a_loop_ = false;  // unfinished
+  bool is_work_done_ = false;     // so no restart follows
   bool has_put_back_ = false, has_warned_of_own_disk_ = false;
 };
 

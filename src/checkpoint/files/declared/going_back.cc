@@ -217,9 +217,10 @@ void DeclaredFiles::take_back(Open& open, uint64_t loop, DeclaredNote& note, Pro
   open.must_end_as.reset();
 }
 
-// A saved step had closed it, which the restart does not repeat. The program keeps its descriptor.
+// A saved step had closed it, which the restart does not repeat. The program keeps its descriptor, through which
+// a runtime may yet end a line.
 void DeclaredFiles::count_as_closed(const OpenPointer& open) {
-  open->file.let_go();
+  open->file.disconnect();
   open_.erase(open->file.name());
   record_as_closed(*open, open->file.contents()->has_source());
 }

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "archive/durable_files.h"
 #include "base/error.h"
 #include "checkpoint/files/descriptor_facts.h"
@@ -153,8 +155,11 @@ void OpenFile::refill(const Version& version, uint64_t kept_from, Progress progr
   if (version.file) sources.push_back({version.name, version.bytes});
   error_ = EIO;  // until it is whole
   cut_and_seek(file_, 0);
+  const int flags = or_throw(fcntl(file_.get(), F_GETFL));  // fdopen may have set O_APPEND, which sendfile refuses
+  or_throw(fcntl(file_.get(), F_SETFL, flags & ~O_APPEND));
   append_range(file_, version.file, 0, version.bytes.length, progress);
   append_range(file_, copy, kept_from, std::max(kept_from, end), progress);
+  or_throw(fcntl(file_.get(), F_SETFL, flags));
   go_on_from(version.bytes, std::move(sources));
 }
 
@@ -171,6 +176,22 @@ void OpenFile::go_on_from(Prefix known, std::vector<Contents::Source> sources) {
 std::string OpenFile::bytes_within(uint64_t begin, uint64_t end) const {
   std::string bytes(std::min(kFileBlockBytes, end - std::min(begin, end)), '\0');
   return archive::read_at(file_, begin, std::as_writable_bytes(std::span(bytes))) ? bytes : "";
+}
+
+// Python looks for its own. zlib closes the descriptor that it is given, so it has a copy for as long as it is open.
+bool OpenFile::seems_behind_compressor(FunctionRef<bool()> has_bare_copy) const {
+  using namespace std::string_view_literals;
+  constexpr auto kGzip = "\x1f\x8b\x08"sv, kEndOfFlush = "\0\0\xff\xff"sv;
+  constexpr std::array kOthers{"BZh"sv,
+                               "\xfd"
+                               "7zXZ"sv,
+                               "\x28\xb5\x2f\xfd"sv, "\x04\x22\x4d\x18"sv};  // bzip2, xz, zstd, lz4
+  if (hooks_.seek) return false;
+  const uint64_t end = length();
+  const std::string head = bytes_within(0, std::min<uint64_t>(end, 8));
+  if (!head.empty() && !head.starts_with(kGzip))
+    return std::ranges::any_of(kOthers, [&](std::string_view magic) { return head.starts_with(magic); });
+  return (end >= kEndOfFlush.size() && bytes_within(end - kEndOfFlush.size(), end) == kEndOfFlush) || has_bare_copy();
 }
 
 bool OpenFile::has_bytes_of(const Version& version, Prologue range, uint64_t offset) const {

@@ -62,6 +62,8 @@ class OpenFile {
   void refill(const Version& version, uint64_t kept_from, Progress progress);
   // At most kFileBlockBytes of them, from the beginning.
   std::string bytes_within(uint64_t begin, uint64_t end) const;
+  // For a save, just after a flush.
+  bool seems_behind_compressor(FunctionRef<bool()> has_bare_copy) const;
   bool has_bytes_of(const Version& version, Prologue range, uint64_t offset) const;
 
  private:
