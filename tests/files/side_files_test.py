@@ -487,8 +487,6 @@ class AddedDisks(FilesTest):
             file = halyard.add_file(open("report" if WRITES else os.devnull, "a"))
             loop(saving(), lambda step: (print(step, file=file), reach(step, file)))""")
         words = "the file 'report' has the output of the repeated steps twice"
-        status, _, errors = self.outcome(self.job())
-        self.assertEqual((status, errors.count(words)), (0, 1), errors)
         self.assert_in_doubt(self.job("8"), "at rank 0, " + words)
 
     def test_a_job_that_has_ended_has_synced_it(self) -> None:

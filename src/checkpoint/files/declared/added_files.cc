@@ -114,8 +114,6 @@ void AddedFiles::judge(const std::string& name, const DeclaredNote& note) {
     doubts_.add(name, FileDoubt::kElsewhere);
   else if (note.is_changed != 0 && note.bytes.length > 0 && was_emptied_(name))
     doubts_.add(name, FileDoubt::kFilledAnew);
-  else if (note.evidence == DeclaredNote::Evidence::kAppends && FileFacts::of(name).length > note.bytes.length)
-    doubts_.add(name, FileDoubt::kAppended);
 }
 
 void AddedFiles::compare(const NotesByName& notes) const {
@@ -137,7 +135,8 @@ void AddedFiles::restore(uint64_t loop, const NotesByName& notes, bool is_of_thi
   }
 }
 
-void AddedFiles::at_first_call(uint64_t loop) {
+void AddedFiles::at_first_call(uint64_t loop, bool is_before_steps) {
+  with_tails_.clear();
   std::map<std::string, FileFacts>& unchanged = at_first_call_[loop];
   for (auto& [name, file] : files_) {
     const FileFacts facts = follow(name, file);
@@ -145,10 +144,17 @@ void AddedFiles::at_first_call(uint64_t loop) {
     if (note != restored_.end()) {
       require_length(name, note->second);
       judge(name, note->second);
+      const bool appends = note->second.evidence == DeclaredNote::Evidence::kAppends;
+      if (is_before_steps && appends && facts.length > note->second.bytes.length) with_tails_.insert(name);
     }
     if ((note == restored_.end() || note->second.is_changed == 0) && !is_freshly_written(facts.written_at))
       unchanged[name] = facts;
   }
+}
+
+void AddedFiles::after_first_step() {
+  for (const std::string& name : std::exchange(with_tails_, {})) doubts_.add(name, FileDoubt::kAppended);
+  restored_.clear();
 }
 
 void AddedFiles::save(uint64_t loop, DeclaredSave& save) {

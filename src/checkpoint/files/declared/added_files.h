@@ -33,8 +33,8 @@ class AddedFiles {
   void compare(const NotesByName& notes) const;
   // `is_repeated` if the process has itself taken the steps that it goes back to.
   void restore(uint64_t loop, const NotesByName& notes, bool is_of_this_job, bool is_repeated);
-  void at_first_call(uint64_t loop);
-  void after_first_step() { restored_.clear(); }
+  void at_first_call(uint64_t loop, bool is_before_steps);
+  void after_first_step();
   void save(uint64_t loop, DeclaredSave& save);
   void forget(uint64_t loop) { at_first_call_.erase(loop); }
 
@@ -56,6 +56,8 @@ class AddedFiles {
   const WasEmptied was_emptied_;
   std::map<std::string, File> files_;
   NotesByName restored_;  // until the steps have gone on
+  // They are appended to, and the program has not cut them back. An inner loop may yet show that it has.
+  std::set<std::string> with_tails_;
   bool is_of_this_job_ = false;
   // By loop, the files that its steps have not been seen to change.
   std::map<uint64_t, std::map<std::string, FileFacts>> at_first_call_;

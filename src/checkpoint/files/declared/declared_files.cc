@@ -313,7 +313,7 @@ void DeclaredFiles::at_first_call(uint64_t loop, bool ends_prologue) {
     own.stage = Loop::Stage::kInSteps;
     has_had_calls_ = true;
     note_failed_flush(added_.flush_all());
-    added_.at_first_call(loop);
+    added_.at_first_call(loop, ends_prologue);
     if (own.restored || !ends_prologue) return;
     flush_open_files();
     for (const auto& [name, open] : open_) open->prologues[loop].end = open->file.length();
@@ -387,9 +387,6 @@ DeclaredSave DeclaredFiles::save(uint64_t loop, DeclaredNotes::Point point, cons
     for (std::string& name : added_.regular_files()) with_added.held.insert(std::move(name));
     closed_.save({save, saves_, with_added, [&](uint64_t first, uint64_t end) { return may_go_back_to(first, end); }});
     added_.save(loop, save);
-    for (const auto& [name, note] : save.notes.files)
-      if (note.evidence == DeclaredNote::Evidence::kAppends && note.is_changed != 0 && save.warning.empty())
-        save.warning = warning_of(name, FileDoubt::kAppended);
     own.lengths_at_save.clear();
     for (const OpenPointer& open : open_files()) {
       save_open_file(*open, loop, save);
