@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "archive/durable_files.h"
 #include "archive/names.h"
@@ -11,6 +12,8 @@
 
 namespace halyard::archive {
 namespace {
+
+constexpr uint64_t kNameOfRedo = 1;
 
 std::string file_name_of_ask(const Ask& ask) {
   return fmt::format("{:x}-{:x}-{:x}-{}-{}", ask.date, ask.job, ask.name, ask.step, ask.is_withdrawn);
@@ -32,9 +35,33 @@ uint64_t name_in_asks(std::string_view object) { return digest(std::as_bytes(std
 
 Asks asks_for(std::span<const ResumeStep> steps, uint64_t job, uint64_t date) {
   Asks asks;
-  for (const auto& [name, step] : steps)
-    if (!name.empty()) asks.push_back({date, job, name_in_asks(name), step});
+  for (const auto& [name, step] : steps) asks.push_back({date, job, name_in_asks(name), step});
   return asks;
+}
+
+Ask ask_to_redo(uint32_t first_task, uint32_t last_task, uint64_t job, uint64_t date) {
+  return {date, job, kNameOfRedo, uint64_t{last_task} << 32 | first_task};
+}
+
+uint64_t date_of_redo(std::span<const Ask> asks, std::optional<uint64_t> task) {
+  uint64_t date = 0;
+  for (const Ask& each : asks)
+    if (task && each.name == kNameOfRedo && (each.step & UINT32_MAX) <= *task && *task <= each.step >> 32)
+      date = std::max(date, each.date);
+  return date;
+}
+
+uint64_t date_of_job(std::span<const Ask> asks, uint64_t job) {
+  uint64_t date = 0;
+  for (const Ask& each : asks)
+    if (each.job == job && !each.is_withdrawn) date = std::max(date, each.date);
+  return date;
+}
+
+uint64_t date_after(std::span<const Ask> asks, uint64_t job, uint64_t date) {
+  for (const Ask& each : asks)
+    if (each.job != job) date = std::max(date, each.date + 1);
+  return date;
 }
 
 Ask latest_ask(std::span<const Ask> asks, uint64_t name, uint64_t other_name) {
@@ -49,11 +76,14 @@ Asks note_asks(const std::filesystem::path& directory, std::span<const Ask> own)
   const std::filesystem::path path = directory / fmt::format("asked-by-{}", geteuid());
   Asks all = read_asks(path);
   const size_t found = all.size();
-  for (const Ask& ask : own) {
+  for (Ask ask : own) {
     const auto is_same = [&](const Ask& each) {
-      return each.job == ask.job && each.name == ask.name && each.is_withdrawn == ask.is_withdrawn;
+      return std::tie(each.job, each.name, each.step, each.is_withdrawn) ==
+             std::tie(ask.job, ask.name, ask.step, ask.is_withdrawn);
     };
-    if (std::ranges::none_of(all, is_same)) all.push_back(ask);
+    if (std::ranges::any_of(all, is_same)) continue;
+    ask.date = date_after(all, ask.job, ask.date);
+    all.push_back(ask);
   }
   if (all.size() == found) return all;
   const Folder folder = Folder::make_own(path);

@@ -96,7 +96,10 @@ bool History::has_copy_of(const Label& label) const {
 const Held* History::missed(const std::optional<Label>& chosen, const Wish& wish) const {
   const auto is_damaged = [](const Held& each) { return each.standing == kDamaged; };
   if (const Held* further = Selection(held_, chosen, is_damaged).preferred(wish)) return further;
+  const bool is_left_now = wish.leaves_earlier_jobs() && wish.least_choice > highest_choice();
+  const uint64_t left = least_choice_after(noted_choice_) != 0 && !wish.has_step ? noted_choice_->point.count : 0;
   const auto unknown = std::ranges::find_if(held_, [&](const Held& each) {
+    if (is_left_now || (left != 0 && each.id.count <= left)) return false;
     return !each.label && (!chosen || chosen->job != wish.job || each.id.count > chosen->point.count);
   });
   return unknown == held_.end() ? nullptr : &*unknown;

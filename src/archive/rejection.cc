@@ -15,6 +15,14 @@ std::string name_of_note(const Label& label) {
 
 }  // namespace
 
+bool have_one_start(const Label& label, const Label& chosen) {
+  if (chosen.work != 0) return label.work == chosen.work;
+  const auto led_to_it = [&](const Point& each) {
+    return each.timeline != 0 && std::ranges::count(chosen.ancestry, each.timeline, &Point::timeline) != 0;
+  };
+  return led_to_it(label.point) || std::ranges::any_of(label.ancestry, led_to_it);
+}
+
 std::optional<std::string> note_of_choice(const Label& label) {
   if (label.choice == 0 || label.chosen_step == kStepOfAnotherObject) return std::nullopt;
   return name_of_note(label);
@@ -28,8 +36,8 @@ std::string describe_two_of_a_step(std::string_view place, uint64_t step) {
       place, step);
 }
 
-std::string note_of_fresh_start(uint64_t choice) {
-  return name_of_note({.choice = choice, .chosen_step = kStepOfAnotherObject, .ancestry = {}});
+std::string note_of_fresh_start(uint64_t choice, uint64_t count) {
+  return name_of_note({.point = {0, count}, .choice = choice, .chosen_step = kStepOfAnotherObject, .ancestry = {}});
 }
 
 std::optional<Label> latest_choice_among(std::span<const std::string> names) {

@@ -8,6 +8,9 @@
 
 namespace halyard::archive {
 
+// Whether they are known to descend from one start. A note has no work, but it names a timeline that led to it.
+bool have_one_start(const Label& label, const Label& chosen);
+
 // Whether the latest choice among `committed`, which need not be whole, has left `label` behind. A job's own saves
 // stand, and so does a new choice.
 inline bool is_rejected(const Label& label, std::span<const Label> committed, const Wish& wish) {
@@ -16,7 +19,8 @@ inline bool is_rejected(const Label& label, std::span<const Label> committed, co
   if (precedes_ask(last_chosen, wish)) return false;
   const uint64_t latest = last_chosen.choice;
   const auto continues = [&](const Label& each) { return each.choice == latest && is_ancestor(label, each); };
-  return label.choice < latest && !began_after(label, latest) && std::ranges::none_of(committed, continues);
+  const bool is_later_work = began_after(label, latest) && !have_one_start(label, last_chosen);
+  return label.choice < latest && !is_later_work && std::ranges::none_of(committed, continues);
 }
 
 // --resume-step cannot tell two such apart, so the user is told which one it takes, and how to have the other.
@@ -30,8 +34,9 @@ std::string describe_two_of_a_step(std::string_view place, uint64_t step);
 constexpr std::string_view kChoicePrefix = "choice-";
 // Nothing unless the user has chosen a step of this very object.
 std::optional<std::string> note_of_choice(const Label& label);
-// For an object that starts afresh, since that choice has taken a loop before it back, or its whole task.
-std::string note_of_fresh_start(uint64_t choice);
+// For an object that starts afresh, since that choice has taken a loop before it back, or its whole task. What it has
+// left has no count above `count`.
+std::string note_of_fresh_start(uint64_t choice, uint64_t count);
 // The result has no work, job or distance, and only the first of its ancestry.
 std::optional<Label> latest_choice_among(std::span<const std::string> names);
 // What a note adds to Wish::least_choice, for a job that may not meet the choice anywhere else.

@@ -193,7 +193,7 @@ void Resumer::warn_of_branches(const Label& chosen) {
 }
 
 void Resumer::begin_timeline() {
-  const uint64_t date = wish_.asked_at != 0 ? wish_.asked_at : quest_.date_of_asks;
+  const uint64_t date = wish_.asked_at != 0 ? wish_.asked_at : wish_.own_choice;
   uint64_t highest_choice = std::max(history_.highest_choice(), wish_.least_choice == date ? 0 : wish_.least_choice);
   result_.highest_count = std::max(history_.highest_count(), offer_.count);
   for (const std::optional<Label>& each : {offer_.label, offer_.passed_over}) {
@@ -204,10 +204,14 @@ void Resumer::begin_timeline() {
   const std::optional<Label>& label = result_.label;
   result_.timeline = label ? Timeline::after(*label, wish_.job, quest_.timeline)
                            : Timeline::afresh(wish_.job, quest_.timeline, quest_.clock);
-  result_.timeline.follow_choice(wish_.least_choice, kStepOfAnotherObject);
-  // It had nothing to go back to, and what it saves now is not to seem older than the ask.
-  if (!label && wish_.least_choice != 0) result_.timeline.follow_choice(wish_.asked_at, wish_.asked_step);
   const bool is_asked = label && precedes_ask(*label, wish_);
+  result_.is_chosen_step = is_asked || (label && wish_.has_step && label->step == wish_.step);
+  const bool is_choice = label && result_.is_chosen_step && label->job != wish_.job;
+  if (is_choice)
+    result_.timeline.follow_choice(std::max(highest_choice + 1, date != 0 ? date : quest_.clock), label->step);
+  result_.timeline.carry_choice(wish_.least_choice);
+  // It had nothing to go back to, and what it saves now is not to seem older than the ask.
+  if (!label) result_.timeline.carry_choice(wish_.asked_at);
   // Work that takes the place of a damaged choice carries that choice on, or it would count as rejected.
   for (const Label& each : committed())
     if (!wish_.has_step && !is_asked && (!label || is_ancestor(*label, each)))
@@ -218,10 +222,6 @@ void Resumer::begin_timeline() {
     return;
   }
   result_.continues_offer = offer_.label && (offer_.label->point == label->point || is_ancestor(*offer_.label, *label));
-  result_.is_chosen_step = is_asked || (wish_.has_step && label->step == wish_.step);
-  const bool is_choice = result_.is_chosen_step && label->job != wish_.job;
-  if (is_choice)
-    result_.timeline.follow_choice(std::max(highest_choice + 1, date != 0 ? date : quest_.clock), label->step);
   result_.is_unwritten = is_choice || (!quest_.directory.empty() && !history_.has_copy_of(*label) &&
                                        (result_.is_chosen_step || history_.is_due(*label, quest_.directory_interval)));
 }

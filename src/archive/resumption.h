@@ -26,9 +26,8 @@ struct Quest {
   std::string directory;  // empty if it has none
   bool is_inner = false;  // the object was made inside another's loop
   uint64_t timeline = 0;  // the id of the one that is to begin
-  uint64_t clock = 0;     // date_of_choice; by it a choice is also above those on disks that this job does not have
+  uint64_t clock = 0;     // date_of_choice; it orders a start against choices on disks that this job does not have
   uint64_t directory_interval = 0;  // as in History::is_due
-  uint64_t date_of_asks = 0;        // this job's; all its choices get that number, so that none seems to leave another
 };
 
 struct Places {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "archive/patience.h"
-
 namespace halyard::archive {
 namespace {
 
@@ -40,13 +38,11 @@ Fit fit_of(const Label& label, const Wish& wish) {
 
 }  // namespace
 
-// Each host dates the ask by its own clock, so the one that has carried it out may have had an earlier date.
+// Only dates can tell whether work has begun after an ask that was on a disk which it never had.
 bool precedes_ask(const Label& label, const Wish& wish) {
-  constexpr uint64_t kSkew = kMostClockSkew / 1us;
-  const bool is_its_result =
-      label.choice != 0 && label.chosen_step == wish.asked_step && label.choice + kSkew > wish.asked_at;
+  const bool is_later_work = !wish.is_asked_in_directory && began_after(label, wish.asked_at);
   const bool is_own = label.job == wish.job && wish.job != 0;
-  return label.choice < wish.asked_at && !began_after(label, wish.asked_at) && !is_its_result && !is_own;
+  return label.choice < wish.asked_at && !is_later_work && !is_own;
 }
 
 std::vector<size_t> choose(std::span<const Label> labels, const Wish& wish) {

@@ -20,7 +20,11 @@ struct Wish {
   // The date and the step of an earlier job's ask, if the user has chosen no step now. See asks.h.
   uint64_t asked_at = 0;
   uint64_t asked_step = 0;
+  uint64_t is_asked_in_directory = 0;  // whatever has begun since then has heard of it, and carries it
+  uint64_t own_choice = 0;             // the date of this job's asks; all its choices get that number
 
+  // No earlier job can have saved anything that is wanted.
+  bool leaves_earlier_jobs() const { return !has_step && own_choice != 0 && least_choice >= own_choice; }
   bool operator==(const Wish&) const = default;
 };
 

@@ -55,6 +55,7 @@ class SharedDirectory::Protocol {
   Ownership ownership() const { return {options_, held_since_}; }
   const History& history() const { return history_; }
   const Asks& asks() const { return asks_; }
+  uint64_t least_choice() const;
   void withdraw_choice(const Label& label);
   std::optional<Label> restore(ByteSpan state, const Wish& wish, const Rival& rival);
   bool has_recut() const { return has_recut_; }
@@ -175,7 +176,11 @@ void SharedDirectory::Protocol::open() try {
       rounds_.run<IdWords>(using_it([&] { return enter(ValueReader(start).get<Start>()); }),
                            using_it([&](const std::vector<IdWords>& seen) { return take_inventory(seen).encode(); })));
   // The name belongs to whoever has saved last, even if the state is to come from elsewhere.
-  if (const auto latest = history_.held().empty() ? std::nullopt : first_whole_manifest(history_.held())) {
+  std::vector<Held> wanted = history_.held();
+  std::erase_if(wanted, [least = options_.wish.has_step ? 0 : least_choice()](const Held& each) {
+    return each.label && each.label->choice < least;
+  });
+  if (const auto latest = wanted.empty() ? std::nullopt : first_whole_manifest(wanted)) {
     rounds_.run([&, &whole = *latest] { open_part(whole, options_.member % whole.parts.size(), false); },
                 [] { return Bytes(); });
     previous_command_ = latest->command;
@@ -188,6 +193,11 @@ void SharedDirectory::Protocol::open() try {
   if (claim_) claim_->withdraw();
   twin_guard_.reset();
   throw;
+}
+
+uint64_t SharedDirectory::Protocol::least_choice() const {
+  return std::max(
+      {options_.wish.least_choice, least_choice_after(history_.noted_choice()), date_of_redo(asks_, options_.task)});
 }
 
 void SharedDirectory::Protocol::accept() const {
@@ -475,7 +485,7 @@ void SharedDirectory::Protocol::note_choice(uint64_t choice, const std::string& 
 void SharedDirectory::Protocol::note_fresh_start(uint64_t choice) {
   const auto write_note = [&] {
     if (!manifests_.has_gate()) throw std::system_error(ENOSPC, std::generic_category());
-    note_choice(choice, note_of_fresh_start(choice));
+    note_choice(choice, note_of_fresh_start(choice, history_.highest_count()));
     return Bytes();
   };
   rounds_.run([] {}, failing_to("record that --resume-step or --redo has left the checkpoints in", write_note));
@@ -552,6 +562,7 @@ SharedDirectory::SharedDirectory(Options options, Team& team)
 SharedDirectory::~SharedDirectory() = default;
 
 const History& SharedDirectory::history() const { return protocol_->history(); }
+uint64_t SharedDirectory::least_choice() const { return protocol_->least_choice(); }
 const Asks& SharedDirectory::asks() const { return protocol_->asks(); }
 void SharedDirectory::withdraw_choice(const Label& label) { protocol_->withdraw_choice(label); }
 std::optional<Label> SharedDirectory::restore(ByteSpan state, const Wish& wish, const Rival& rival) {

@@ -61,6 +61,8 @@ class SharedDirectory {
     bool has_own_state = false;
     uint64_t launch = 0;  // as in TwinGuard
     Asks asks{};          // this job's, which opening notes
+    Wish wish{};          // what a choice has left may be another command's, or have another layout
+    std::optional<uint64_t> task{};
     // It is called for each claim that member 0 has made.
     std::function<void(const LastingClaim& claim, uint64_t mount)> on_claimed{};
     // Likewise when member 0 has opened the first part, and that is of other blocks.
@@ -74,6 +76,8 @@ class SharedDirectory {
   ~SharedDirectory();
 
   const History& history() const;
+  // The wish's, or that of a later choice which the directory knows of.
+  uint64_t least_choice() const;
   // All that the directory had when it was opened.
   const Asks& asks() const;
 

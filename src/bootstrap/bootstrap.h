@@ -81,6 +81,7 @@ struct Launch {
   uint64_t folder = 0;              // as in Welcome
   uint64_t folder_around_disk = 0;  // likewise
   uint64_t disk = 0;                // likewise
+  EarlierChoices choices{};
   std::vector<GridCuts> cuts{};
 
   bool has_store() const { return page != nullptr; }

@@ -85,6 +85,13 @@ static_assert(std::has_unique_object_representations_v<Report>, "padding would b
 
 // The launcher's answer to an endpoint. With HALYARD_OK it carries a descriptor, the sealed table of every rank's
 // endpoint, and a second copy follows that carries the LauncherPage.
+// What a program is to know of --resume-step and --redo.
+struct EarlierChoices {
+  uint32_t job_has_asks = 0;           // the host's store has them
+  uint32_t has_met_chosen_object = 0;  // an earlier program of the rank's script has
+  uint64_t latest = 0;                 // the latest choice that those programs have followed
+};
+
 struct Welcome {
   // While old ranks may still be running, the new ones get the table early, and can connect to each other.
   enum class Kind : uint32_t {
@@ -100,6 +107,7 @@ struct Welcome {
   uint64_t folder = 0;              // the launcher's CommandIdentity::folder
   uint64_t folder_around_disk = 0;  // the same, if --checkpoint-dir is given within it
   uint64_t disk = 0;                // a digest of the name of --checkpoint-dir, or 0
+  EarlierChoices choices{};
   uint64_t time_run = 0;     // since the world's first start, in nanoseconds; a host that came later may be 1 s short
   HostIndex host = 0;        // the launcher's own index
   uint32_t launcher_id = 0;  // see Endpoint; if zero, this and `host` are taken from the table

@@ -131,6 +131,7 @@ class Launched final : public Bootstrap {
                .folder = welcome.folder,
                .folder_around_disk = welcome.folder_around_disk,
                .disk = welcome.disk,
+               .choices = welcome.choices,
                .cuts = cuts_in_words({reinterpret_cast<const int64_t*>(page_.data() + sizeof(LauncherPage)),
                                       (page_.size() - sizeof(LauncherPage)) / sizeof(int64_t)})};
     world_incarnation = welcome.incarnation;

@@ -74,7 +74,7 @@ struct StoreRequest {
     // lies
     // in the socket that this may carry. It is answered at once.
     kMarkAtEnd,
-    // The host's disk is to note `ask`, if that has a date. The answer has the disk's ask with the index `count`, and
+    // The host's disk is to note `ask`, if that has a date. The answer has the host's ask with the index `count`, and
     // as its `count` how many there are.
     kAskAt,
   };
@@ -103,7 +103,7 @@ struct StoreRequest {
   OwnProgram own_program{};      // of kAccept
   archive::PackedLabel label{};  // of kSave; it is the same at every member, and has `count` and `step`
   uint64_t has_fallback = 0;     // of kRestore: if this is lost, the shared directory has an older checkpoint
-  archive::Wish wish{};          // of kRestore
+  archive::Wish wish{};          // of kRestore; in kAccept, for EarlierChoices
   uint64_t patience = 0;         // of kRestore: nanoseconds within which an answer still counts as prompt
   uint64_t step_time = 0;        // of kSave: the nanoseconds that a step takes, or 0
   archive::Ask ask{};            // of kAskAt

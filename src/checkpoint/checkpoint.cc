@@ -128,8 +128,7 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     words.is_symmetric = group().members().size() > 1 && is_symmetric(memory_, agent.regions());
     if (storage_) return;
     memory_.require_whole_marks();
-    words.wish = registry_.choices.wish_for(options_, agent.settings());
-    words.wish.may_be_asked = registry_.choices.knows_of_asks(session_);
+    words.wish = registry_.choices.wish_for(options_, session_);
     if (const std::optional<Error> error = error_of([&] { registry_.identities.claim(options_, members); })) {
       if (error->status() == HALYARD_INVALID_ARGUMENT)
         agent.bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});

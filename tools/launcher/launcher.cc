@@ -7,6 +7,7 @@
 
 #include "base/command.h"
 #include "launcher/core/descriptors.h"
+#include "launcher/host/job_choice.h"
 #include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
@@ -73,18 +74,22 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
             relay_,
             input_watch_},
       ledger_(options.tasks > 0 ? std::make_unique<TaskLedger>(host_, command) : nullptr),
-      rendezvous_(
-          loop_, settings, mesh_,
-          {options.rendezvous,
-           options.ranks,
-           options.hosts,
-           options.work,
-           {record::first_keepers(options.hosts), options.tasks > 0},
-           options.allows_missing,
-           folder_to_share(options, settings),
-           options.declared_inputs},
-          {{token_}, options.spare ? kNoHost : options.host_index, options.restarts, options.command, input_.kind()},
-          *this) {
+      rendezvous_(loop_, settings, mesh_,
+                  {options.rendezvous,
+                   options.ranks,
+                   options.hosts,
+                   options.work,
+                   {record::first_keepers(options.hosts), options.tasks > 0},
+                   options.allows_missing,
+                   folder_to_share(options, settings),
+                   options.declared_inputs},
+                  {{token_},
+                   options.spare ? kNoHost : options.host_index,
+                   options.restarts,
+                   options.command,
+                   input_.kind(),
+                   own_choice(options, settings)},
+                  *this) {
   mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {
     if (node_) node_->handle(from, message, now());
   });
@@ -120,8 +125,6 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
     if (!host_.options.spare) latecomer_.emplace(host_);
     return;
   }
-  if (!host_.options.checkpoint_dir.empty() && !host_.settings.resume_steps.empty())
-    store_.note_asks(archive::asks_for(host_.settings.resume_steps, meeting.job, archive::date_of_choice()));
   const record::Tasks tasks{.count = host_.options.tasks, .ranks = host_.options.ranks_per_task};
   const record::HostRange range{host_.options.least_hosts, host_.options.most_hosts, host_.options.block_of(0).count};
   node_ = &nodes_.found(meeting.self, timing_,
@@ -216,6 +219,9 @@ void Launcher::note_version(const Record& record) {
   const Cause* outcome = record.outcome();
   outcome ? rendezvous_.end_job(outcome->exit_status, outcome->text) : rendezvous_.follow(keepers);
   ledger_ ? settle_doubts(record) : store_.set_record(record);
+  const bool is_founder = !host_.options.spare && !latecomer_;
+  const bool may_be_refused = record.ending || (is_founder && ledger_ && ledger_->doubts_ledger());
+  if (!may_be_refused && !std::exchange(follows_choice_, true)) follow_choice(host_, record, is_founder);
   narrator_.follow(record);
   meter_.follow(record);
   if (latecomer_) latecomer_->follow(record);
@@ -308,6 +314,7 @@ int Launcher::finish(Cause outcome) {
         "warning: the network damaged {} of the other launchers' messages to this host; none of those was used",
         damaged));
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
+  if (const Record* record = own_record(); record && outcome.exit_status != 0) warn_of_unrecorded_redo(host_, *record);
   say_last_line(outcome);
   output_.events().record("ended {}", outcome.exit_status);
   const bool is_read = flush_output();

@@ -94,6 +94,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   bool has_failed_to_meet_ = false;
   std::string doubt_;  // as in HostReport
   bool has_suspected_translation_ = false;
+  bool follows_choice_ = false;
   bool is_member_ = false;  // or has been
   std::set<Token> bad_links_;
   std::optional<Latecomer> latecomer_;

@@ -9,15 +9,36 @@
 namespace halyard::checkpoint {
 
 archive::Wish WishVote::wish(JobId job) const {
-  if (has_named_step) return {job, true, named_step, least_choice};
-  if (has_bare_step && !follows_an_object) return {job, true, bare_step, least_choice};
-  return {.job = job, .least_choice = least_choice};
+  archive::Wish wish{.job = job, .least_choice = least_choice, .own_choice = own_choice};
+  wish.has_step = has_named_step || (has_bare_step && !follows_an_object);
+  if (wish.has_step) wish.step = has_named_step ? named_step : bare_step;
+  return wish;
 }
 
-WishVote Choices::wish_for(const Options& options, const Settings& settings) {
+// The programs that a script has run before this one count as loops before its own.
+void Choices::hear_from_launcher(const Session& session) {
+  const EarlierChoices& earlier = session.launch().choices;
+  latest_ = std::max(latest_, earlier.latest);
+  has_met_object_ |= earlier.has_met_chosen_object != 0;
+  for (uint64_t index = 0, count = session.launch().disk != 0 || earlier.job_has_asks; index < count; ++index) {
+    const StoreAnswer answer = StoreCall(session, {.kind = StoreRequest::Kind::kAskAt, .count = index}).await();
+    if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());
+    count = answer.count;
+    if (index < count) asks_.push_back(answer.ask);
+  }
+  has_heard_from_launcher_ = true;
+}
+
+WishVote Choices::wish_for(const Options& options, const Session& session) {
+  const Settings& settings = session.agent().settings();
   const std::lock_guard lock(mutex_);
-  latest_ = std::max(latest_, settings.redone_at);  // --redo is a choice of no checkpoint at all
-  WishVote vote{.follows_an_object = has_met_object_, .least_choice = latest_};
+  if (!has_heard_from_launcher_) hear_from_launcher(session);
+  // --redo is a choice of no checkpoint at all.
+  latest_ = std::max({latest_, settings.redone_at, date_of_redo(asks_, settings.task)});
+  WishVote vote{.follows_an_object = has_met_object_,
+                .least_choice = latest_,
+                .own_choice = date_of_job(asks_, session.launch().job),
+                .may_be_asked = !asks_.empty() || !settings.resume_steps.empty()};
   for (const auto& [name, step] : settings.resume_steps) {
     if (name.empty() && settings.task)
       fail(HALYARD_BAD_SETTING, "HALYARD_RESUME_STEP must name a task's object, as in {}:{}", options.full_name(),
@@ -40,17 +61,6 @@ void Choices::match_listed_name(WishVote& vote, uint64_t stored_object, const Se
   }
 }
 
-bool Choices::knows_of_asks(const Session& session) {
-  const std::lock_guard lock(mutex_);
-  for (uint64_t index = 0; session.launch().disk != 0 && !has_asked_store_; ++index) {
-    const StoreAnswer answer = StoreCall(session, {.kind = StoreRequest::Kind::kAskAt, .count = index}).await();
-    if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());
-    if (index < answer.count) asks_.push_back(answer.ask);
-    has_asked_store_ = index + 1 >= answer.count;
-  }
-  return !asks_.empty() || !session.agent().settings().resume_steps.empty();
-}
-
 archive::Ask Choices::agree_on_ask(Agreement& agreement, const Session& session, const Options& options) {
   const std::string listed =
       archive::name_on_local_disks(session.agent().settings().task.value_or(0), session.stored().object);
@@ -67,9 +77,12 @@ archive::Ask Choices::agree_on_ask(Agreement& agreement, const Session& session,
 archive::Asks Choices::own_asks(const Session& session) {
   const std::lock_guard lock(mutex_);
   const JobId job = session.launch().job;
-  const auto noted = std::ranges::find(asks_, job, &archive::Ask::job);
-  return archive::asks_for(session.agent().settings().resume_steps, job,
-                           noted != asks_.end() ? noted->date : archive::date_of_choice());
+  const uint64_t noted = date_of_job(asks_, job);
+  const uint64_t date = noted != 0 ? noted : date_after(asks_, job, archive::date_of_choice());
+  archive::Asks own = archive::asks_for(session.agent().settings().resume_steps, job, date);
+  for (const archive::Ask& each : asks_)
+    if (each.job == job) own.push_back(each);
+  return own;
 }
 
 void Choices::learn(const archive::Asks& asks) {

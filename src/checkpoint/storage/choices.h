@@ -23,7 +23,7 @@ struct WishVote {
   uint64_t has_named_step = 0, named_step = 0;
   // A step with no name is for an object before which no member has had any.
   uint64_t has_bare_step = 0, bare_step = 0, follows_an_object = 0;
-  uint64_t least_choice = 0;
+  uint64_t least_choice = 0, own_choice = 0;
   uint64_t is_unnamed = 0;  // the setting names other objects, and has met none of them yet
   uint64_t may_be_asked = 0;
   archive::Ask ask{};  // the latest for this object; it is filled in after the vote
@@ -33,11 +33,9 @@ struct WishVote {
 class Choices {
  public:
   // For an object's first restore.
-  WishVote wish_for(const Options& options, const Settings& settings);
+  WishVote wish_for(const Options& options, const Session& session);
   // After the vote. On a local disk, `halyard checkpoint list` knows an object only by the digest of its identity.
   void match_listed_name(WishVote& vote, uint64_t stored_object, const Settings& settings);
-  // Whether this process has a part in any, which may be for the object. It asks the host's store, once.
-  bool knows_of_asks(const Session& session);
   // Collective.
   archive::Ask agree_on_ask(Agreement& agreement, const Session& session, const Options& options);
   // Those of this job, for a directory that is yet to hear of them.
@@ -47,11 +45,13 @@ class Choices {
   uint64_t latest() const;
 
  private:
+  void hear_from_launcher(const Session& session);
+
   mutable std::mutex mutex_;
   bool has_met_object_ = false;
   uint64_t latest_ = 0;
-  archive::Asks asks_;  // from the host's disk, and from the directories of earlier objects
-  bool has_asked_store_ = false;
+  archive::Asks asks_;  // from the launcher and its disk, and from the directories of earlier objects
+  bool has_heard_from_launcher_ = false;
 };
 
 }  // namespace halyard::checkpoint

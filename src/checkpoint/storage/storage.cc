@@ -73,6 +73,14 @@ void Storage::follow_ask(const archive::Ask& ask) {
   wish_.asked_step = is_open ? ask_.step : 0;
 }
 
+void Storage::follow_choices_in(const archive::SharedDirectory& files) {
+  const archive::Ask ask = latest_ask(files.asks(), archive::name_in_asks(options_.full_name()));
+  follow_ask(ask);
+  wish_.is_asked_in_directory = wish_.asked_at != 0 && ask == ask_;
+  wish_.least_choice = std::max(wish_.least_choice, files.least_choice());
+  wish_.own_choice = std::max(wish_.own_choice, date_of_job(files.asks(), wish_.job));
+}
+
 void Storage::withdraw_ask() {
   if (!wish_.has_step || (has_accepted_ && !has_unrecorded_choice_)) return;
   const std::string listed =
@@ -107,6 +115,7 @@ void Storage::accept(const Loaded& loaded) {
   StoreRequest request{.kind = StoreRequest::Kind::kAccept,
                        .accepted = kAfresh,
                        .own_program = {options_.program_digest(), session_.stored().commands}};
+  request.wish = {.has_step = wish_.has_step, .least_choice = choice()};
   std::ranges::replace(request.own_program.other_commands, options_.command_digest(), uint64_t{0});
   if (loaded.state && loaded.continues_store) {
     request.count = loaded.count;
@@ -140,16 +149,14 @@ void Storage::find(Loaded& loaded, ConcernsOf concerns_of) {
   };
   const auto read = [&](const archive::Rival& rival) { return read_directory(loaded, rival); };
   const archive::SharedDirectory* files = directory_.files();
-  if (files) wish_.least_choice = std::max(wish_.least_choice, least_choice_after(files->history().noted_choice()));
-  if (files) follow_ask(latest_ask(files->asks(), archive::name_in_asks(options_.full_name())));
+  if (files) follow_choices_in(*files);
   const archive::Quest quest{wish_,
                              options_.full_name(),
                              options_.directory,
                              options_.place.names != 0,
                              fresh_id_,
                              clock_,
-                             options_.directory_interval_steps,
-                             ask_.job == wish_.job ? ask_.date : 0};
+                             options_.directory_interval_steps};
   if (const auto found =
           archive::resume(quest, {offer_of(loaded), files ? &files->history() : nullptr, await_hosts, read}))
     go_on_from(*found, loaded);
@@ -279,6 +286,8 @@ void Storage::open_directory(bool was_used, bool has_state) {
   archive::SharedDirectory::Options options = options_for_files(session_, options_, layout_, was_used);
   options.has_own_state = has_state;
   options.asks = own_asks_;
+  options.wish = wish_;
+  options.task = session_.agent().settings().task;
   const bool leaves_claim = leaves_claim_with_launcher();
   if (leaves_claim && was_used && options.member == 0)
     options.last_mount = notify({.kind = StoreRequest::Kind::kLastMount}).count;
@@ -397,7 +406,7 @@ bool Storage::agree_on_memory(Loaded& loaded, ConcernsOf concerns_of, bool waits
         step_time;
     archive::PackedLabel label, passed_over;
     Concerns concerns;
-    uint64_t fresh_id = random_word(), clock = archive::date_of_choice();
+    uint64_t fresh_id = random_word(), earliest_clock = ~archive::date_of_choice();
   } words{Unanimous(mix(loaded.count, loaded.label ? loaded.label->point.timeline : 0)),
           loaded.count,
           loaded.step,
@@ -418,7 +427,7 @@ bool Storage::agree_on_memory(Loaded& loaded, ConcernsOf concerns_of, bool waits
   has_disk_ = words.lacks_disk == 0;
   step_time_ = Duration(words.step_time);
   fresh_id_ = words.fresh_id;
-  clock_ = words.clock;
+  clock_ = ~words.earliest_clock;
   if (words.is_sample) {
     loaded = {.error = error};
     takes_sample_ = words.has_error != 0;

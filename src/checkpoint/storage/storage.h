@@ -150,6 +150,7 @@ class Storage {
 
   std::optional<Error> write_to_directory(const WholePart& part);
   void follow_ask(const archive::Ask& ask);
+  void follow_choices_in(const archive::SharedDirectory& files);
   void keep_if_skipped(Loaded& loaded);
   void find(Loaded& loaded, ConcernsOf concerns_of);
   void warn_of_other_names();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <string>
 
 #include "base/ids.h"
 #include "base/ip_address.h"
@@ -32,6 +33,13 @@ struct Contact {
 // Of a launcher's standard input. A program can tell a file from a stream without reading it.
 enum class InputKind : uint8_t { kStream, kFile, kEmpty };
 
+// Which saved work the user has told a job to leave.
+struct UsersChoice {
+  uint64_t date = 0;         // the job's, as from archive::date_of_choice
+  std::string resume_steps;  // as in HALYARD_RESUME_STEP
+  HALYARD_FIELDS(date, resume_steps)
+};
+
 // What a launcher says of itself when it asks to be part of a job. It never changes.
 struct Applicant {
   Contact contact;
@@ -39,7 +47,8 @@ struct Applicant {
   uint32_t restarts = 0;            // its --restarts
   uint64_t command = 0;             // with --mixed, a digest of its own program and arguments
   InputKind input = InputKind::kStream;
-  HALYARD_FIELDS(contact, asked_index, restarts, command, input)
+  UsersChoice choice{};
+  HALYARD_FIELDS(contact, asked_index, restarts, command, input, choice)
 };
 
 }  // namespace halyard::launcher

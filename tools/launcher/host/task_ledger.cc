@@ -89,6 +89,23 @@ record::DoneTasks TaskLedger::done_earlier(const Record& record) const {
   return ledger_ ? record.tasks.news_in(ledger_->found()) : record::DoneTasks();
 }
 
+record::TaskSet TaskLedger::synced() const {
+  const record::DoneTasks list = ledger_.value().synced();
+  return began_ == 0 || list.began == began_ ? list.since(redos_) : record::TaskSet();
+}
+
+// Before this host's list is written over.
+void TaskLedger::follow_start(const Record& record) {
+  if (std::exchange(began_, record.tasks.began) == record.tasks.began) return;
+  next_write_ = {};
+  if (!ledger_ || !done_earlier(record).empty()) return;
+  if (const record::DoneTasks& found = ledger_->found(); found.began != began_ && !found.done.empty())
+    host_.output.say(
+        fmt::format("warning: the survey has been started afresh since {} noted {} tasks as done, so that "
+                    "list no longer counts",
+                    host_.options.checkpoint_dir, found.done.size()));
+}
+
 record::Redos TaskLedger::own_redo(const Record& record) const {
   record::Redos own;
   if (!redone_.empty() && !record.tasks.has_own_redo) own.by_date.emplace(host_.options.redone_at, redone_);
@@ -112,6 +129,7 @@ void TaskLedger::settle_doubts(const Record& record, bool is_newcomer) {
 void TaskLedger::follow(const Record& record) {
   if (followed_ == 0) failed_ = record.tasks.failed;
   if (redos_ != record.tasks.redos) redos_ = record.tasks.redos, next_write_ = {};
+  follow_start(record);
   follow_members(record);
   note_unchecked_inputs(record);
   follow_endings(record);
@@ -212,9 +230,10 @@ bool TaskLedger::may_write() const {
 }
 
 void TaskLedger::update(const Record& record) {
-  if (ledger_ && now() >= next_write_ && may_write() && own_redo(record).by_date.empty()) {
+  if (ledger_ && now() >= next_write_ && may_write() && own_redo(record).by_date.empty() &&
+      done_earlier(record).began <= record.tasks.began) {
     next_write_ = now() + std::max(kLedgerInterval, record.hosts * kLedgerIntervalPerHost);
-    ledger_->write({record.tasks.ever_done(), record.tasks.redos, record.tasks.marks});
+    ledger_->write(record.tasks.list());
   }
   announce_done();
   if (told_store_ != record.version && !(ledger_ && ledger_->is_writing())) tell_store(record);

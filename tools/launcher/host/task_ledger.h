@@ -48,6 +48,7 @@ class TaskLedger {
   void note_unchecked_inputs(const Record& record);
   void follow_endings(const Record& record);
   void follow_task(const Record& record, record::WorldId id, const record::World& world);
+  void follow_start(const Record& record);
   void follow_members(const Record& record);
   void follow_drains(const Record& record);
   void tell_store(const Record& record);
@@ -57,10 +58,11 @@ class TaskLedger {
   void post(const Record& record);
   inspect::TaskBoard& board() { return *reinterpret_cast<inspect::TaskBoard*>(board_.data()); }
 
-  record::TaskSet synced() const { return ledger_->synced().since(redos_); }
+  record::TaskSet synced() const;
 
   const Host& host_;
   record::TaskSet redone_;  // by this job's option
+  uint64_t began_ = 0;      // as in the record
   record::Redos redos_;     // as in the latest record
   std::optional<store::TaskLedger> ledger_;
   Fd board_file_ = make_memory_file(inspect::TaskBoard::kFileName, sizeof(inspect::TaskBoard));

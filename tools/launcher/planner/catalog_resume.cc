@@ -319,7 +319,7 @@ StoredObject choose_object(const ObjectKey& key, const Evidence& evidence, const
   const StoredObject& earlier = catalog.object(key.first, key.second);
   StoredObject object = choose_work(evidence, job);
   allow_for_noted_choice(evidence, object);
-  allow_for_unreadable(evidence.unreadable, object);
+  if (!evidence.wish().leaves_earlier_jobs()) allow_for_unreadable(evidence.unreadable, object);
   if (is_still_wanted(earlier, evidence, catalog))
     allow_for_earlier_choice(earlier, evidence.wish(), job.record.has_lost_host() && !job.has_waited, object);
   object.choice.requester = evidence.requester;

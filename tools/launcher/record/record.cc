@@ -80,6 +80,21 @@ std::vector<HostIndex> first_keepers(HostIndex hosts) {
   return indices;
 }
 
+namespace {
+
+// A founder that lacks the option follows the others.
+void add_choice(Record& record, const UsersChoice& choice) {
+  std::string& steps = record.choice.resume_steps;
+  record.choice.date = std::max(record.choice.date, choice.date);
+  if (steps.empty()) steps = choice.resume_steps;
+  if (choice.resume_steps.empty() || choice.resume_steps == steps) return;
+  record.ending = {.kind = Cause::Kind::kAbort,
+                   .text = "one host has --resume-step " + steps + ", and another " + choice.resume_steps +
+                           "; give all of them the same list, with commas between its items"};
+}
+
+}  // namespace
+
 Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks,
                  const HostRange& range) {
   Record record{.job = job, .version = 1, .ranks = ranks, .hosts = static_cast<HostIndex>(founders.size())};
@@ -91,6 +106,7 @@ Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, con
     const Applicant& founder = founders[index];
     record.restarts = std::max(record.restarts, founder.restarts);
     record.commands.push_back(founder.command);
+    add_choice(record, founder.choice);
     record.members[founder.contact.token] = {.applicant = founder, .index = index, .proven = true};
     world.placement.push_back({founder.contact.token, index, record.shape.block_of(index)});
   }

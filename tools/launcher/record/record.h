@@ -160,8 +160,10 @@ struct Record {
   Shape shape;
   Resizing resizing;
   RecutFacts recut;
+  UsersChoice choice;  // the founders'; it holds on every host
   HALYARD_FIELDS(job, version, ranks, hosts, restarts, commands, input_host, input, members, keepers, worlds,
-                 departures, refusals, cuts, tasks, catalog, flaw, doubt, failure, ending, shape, resizing, recut)
+                 departures, refusals, cuts, tasks, catalog, flaw, doubt, failure, ending, shape, resizing, recut,
+                 choice)
 
   bool has_tasks() const { return tasks.count > 0; }
   // The job goes on after a failure, by a restart or with its other tasks.

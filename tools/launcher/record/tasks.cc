@@ -108,6 +108,11 @@ bool TaskMarks::includes(const TaskMarks& others) const {
 }
 
 void DoneTasks::add(const DoneTasks& others) {
+  if (is_of_other_start(others)) {
+    if (others.began > began) *this = others;
+    return;
+  }
+  began = std::max(began, others.began);
   marks = marks.without(others.redos.unknown_to(redos));
   marks.add(others.marks.without(redos.unknown_to(others.redos)));
   done = since(others.redos);
@@ -127,6 +132,8 @@ TaskSet Tasks::ever_done() const {
 }
 
 DoneTasks Tasks::news_in(const DoneTasks& found) const {
+  if (found.began > began && !has_begun_here) return found;
+  if (found.began != began && !found.is_blank() && !list().is_blank()) return {};
   if (!found.redos.unknown_to(redos).empty()) return found;
   TaskSet settled;
   settled.add(0, next);
@@ -136,11 +143,13 @@ DoneTasks Tasks::news_in(const DoneTasks& found) const {
   of_earlier_jobs.add(news);
   TaskMarks more = found.marks.without(redos.unknown_to(found.redos)).of(of_earlier_jobs);
   if (ever_done().includes(news) && marks.includes(more)) return {};
-  return {std::move(news), found.redos, std::move(more)};
+  return {std::move(news), found.redos, std::move(more), found.began};
 }
 
 void Tasks::take_up(const DoneTasks& news) {
-  const TaskSet redone = news.redos.unknown_to(redos);
+  TaskSet redone = news.redos.unknown_to(redos);
+  if (news.is_of_other_start(list())) redone.add(0, TaskSet::kNoEnd);
+  began = std::max(began, news.began);
   const TaskSet undone = inherited.without(inherited.without(redone));
   inherited = inherited.without(undone);
   done = done.without(undone);

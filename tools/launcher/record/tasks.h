@@ -72,11 +72,18 @@ struct DoneTasks {
   TaskSet done;
   Redos redos{};
   TaskMarks marks{};
-  HALYARD_FIELDS(done, redos, marks)
+  // The date of the job that began the survey with no list. It is 0 before that, and in the lists of 0.3.0.
+  uint64_t began = 0;
+  HALYARD_FIELDS(done, redos, marks, began)
 
+  bool is_blank() const { return began == 0 && done.empty(); }
+  // The user has started afresh while a disk was away, so one of the two no longer holds.
+  bool is_of_other_start(const DoneTasks& others) const {
+    return began != others.began && !is_blank() && !others.is_blank();
+  }
   TaskSet since(const Redos& known) const { return done.without(known.unknown_to(redos)); }
   void add(const DoneTasks& others);
-  bool empty() const { return done.empty() && redos.by_date.empty() && marks == TaskMarks(); }
+  bool empty() const { return is_blank() && redos.by_date.empty() && marks == TaskMarks(); }
   bool operator==(const DoneTasks&) const = default;
 };
 
@@ -102,14 +109,17 @@ struct Tasks {
   Redos redos;
   bool has_own_redo = false;  // this job's is among those
   TaskMarks marks;
+  uint64_t began = 0;           // as in DoneTasks
+  bool has_begun_here = false;  // so every list of another start is older, whatever its date
   HALYARD_FIELDS(count, ranks, next, done, failed, failures, done_beyond, inherited, reopened, redos, has_own_redo,
-                 marks)
+                 marks, began, has_begun_here)
 
   // The first from that one on that is yet to begin, or at least `count`.
   WorldId first_unbegun(WorldId from) const;
 
   // What the disks are to note.
   TaskSet ever_done() const;
+  DoneTasks list() const { return {ever_done(), redos, marks, began}; }
   // What an earlier job's record of done tasks adds to this one. A task that has begun again is left to finish.
   DoneTasks news_in(const DoneTasks& found) const;
   void take_up(const DoneTasks& news);

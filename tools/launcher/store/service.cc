@@ -52,7 +52,7 @@ struct DamagedLink {
   Token peer;
 };
 using StoreInput = std::variant<std::shared_ptr<const record::Record>, Request, CallerIsBack, PeerMessage, SlowArrival,
-                                DamagedLink, archive::Asks>;
+                                DamagedLink, JobAsks>;
 
 // What the loop and the store's thread hand each other.
 struct Mailboxes {
@@ -134,7 +134,7 @@ class StoreThread {
 
   void take(const SlowArrival& news) { store_.note_slow_arrival(news.from, turn_began_); }
   void take(const DamagedLink& news) { store_.note_damage(news.peer, turn_began_); }
-  void take(const archive::Asks& asks) { asks_.add(asks); }
+  void take(const JobAsks& own) { asks_.add(own); }
   void take(Request& request) {
     if (request.asked.kind == StoreRequest::Kind::kAskAt)
       return answers_.push_back({.id = request.id, .answer = asks_.serve(request.asked)});
@@ -402,7 +402,10 @@ std::string_view Service::obstacle_to(record::WorldId world, Incarnation incarna
 }
 
 record::StoreReport Service::report() { return worker_->report(); }
-void Service::note_asks(archive::Asks asks) { worker_->post(std::move(asks)); }
+void Service::note_asks(archive::Asks asks, bool is_founder) {
+  has_asks_ = true;
+  worker_->post(JobAsks{std::move(asks), is_founder});
+}
 void Service::drop_claims() { worker_->drop_claims(); }
 void Service::mark_finished() { worker_->mark_finished(); }
 bool Service::is_writing() const { return worker_->is_writing(); }

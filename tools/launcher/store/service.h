@@ -43,8 +43,9 @@ class Service {
   // Objects that differ in `series` have nothing to do with each other.
   void serve(Fd socket, record::WorldId world, Incarnation incarnation, Rank rank, uint64_t series = 0);
 
-  // For a host that founds the job, before any rank starts.
-  void note_asks(archive::Asks asks);
+  // The job's, before any rank starts. A host that founds the job notes them on its disk, or its ranks are refused.
+  void note_asks(archive::Asks asks, bool is_founder);
+  bool has_asks() const { return has_asks_; }
 
   // For HostReport::store.
   record::StoreReport report();
@@ -62,6 +63,7 @@ class Service {
  private:
   class Worker;
   std::unique_ptr<Worker> worker_;
+  bool has_asks_ = false;
 };
 
 }  // namespace halyard::launcher::store

@@ -22,13 +22,18 @@ struct LedgerPage {
   std::optional<std::string> links{};
   record::Redos redos{};      // they follow the links, unless the file is too old
   archive::Inputs inputs{};   // and so do these
-  record::TaskMarks marks{};  // the two that are kept come last, unless the file is too old
+  record::TaskMarks marks{};  // the two that are kept come next, unless the file is too old
+  uint64_t began = 0;         // and then this
   HALYARD_FIELDS(format, work, done)
 
-  record::DoneTasks tasks() const { return {done, redos, marks}; }
+  record::DoneTasks tasks() const { return {done, redos, marks, began}; }
   void add(const record::DoneTasks& more) {
     record::DoneTasks all = tasks();
     all.add(more);
+    set(std::move(all));
+  }
+  void set(record::DoneTasks all) {
+    began = all.began;
     done = std::move(all.done);
     redos = std::move(all.redos);
     marks = std::move(all.marks);
@@ -64,6 +69,7 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   body = body.subspan(std::min(body.size(), archive::encode_inputs(page.inputs).size()));
   if (!body.empty()) encoding::take(body, page.marks.in_doubt);
   if (!body.empty()) encoding::take(body, page.marks.with_own_inputs);
+  if (!body.empty()) encoding::take(body, page.began);
   return page;
 }
 
@@ -153,7 +159,7 @@ struct TaskLedger::State {
   void take_up(const std::string& name, const LedgerPage& earlier) {
     record::TaskMarks marks = earlier.marks;
     if (earlier.inputs.empty() && !survey.has_no_input) marks.without_inputs = earlier.done;
-    page.add({earlier.done.without(survey.redone), earlier.redos, marks.without(survey.redone)});
+    page.add({earlier.done.without(survey.redone), earlier.redos, marks.without(survey.redone), earlier.began});
     covered.push_back(name);
   }
 
@@ -232,6 +238,7 @@ struct TaskLedger::State {
     std::ranges::copy(archive::encode_inputs(page.inputs), std::back_inserter(body));
     encoding::put(body, page.marks.in_doubt);
     encoding::put(body, page.marks.with_own_inputs);
+    encoding::put(body, page.began);
     const uint64_t checksum = digest(body);
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
     require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));
@@ -254,7 +261,7 @@ struct TaskLedger::State {
       const record::DoneTasks taken = wanted.value_or(record::DoneTasks());
       const std::vector<TaskInputNote> notes = std::exchange(input_notes, {});
       lock.unlock();
-      page.add(taken);
+      taken.is_of_other_start(page.tasks()) ? page.set(taken) : page.add(taken);
       const std::string error = write_page(notes);
       lock.lock();
       written = taken;

@@ -185,6 +185,7 @@ void Admission::welcome(Welcome::Kind kind) {
                   .folder = folder,
                   .folder_around_disk = host_.has_disk_in_folder ? folder : 0,
                   .disk = disk.empty() ? 0 : digest(std::as_bytes(std::span(disk))),
+                  .choices = choices_,
                   .time_run = static_cast<uint64_t>((now() - began_).count()),
                   .host = number_,
                   .launcher_id = launcher_id_of(host_.token),
@@ -208,6 +209,11 @@ void Admission::welcome(Welcome::Kind kind) {
     if (waits) process->refuse(Error(HALYARD_LAUNCH_FAILED, "the job has begun with this rank's earlier halyard_init"));
     announce_exit(rank);
   }
+}
+
+void Admission::note_choices(const archive::Wish& followed) {
+  choices_.has_met_chosen_object |= followed.has_step != 0;
+  choices_.latest = std::max(choices_.latest, followed.least_choice);
 }
 
 void Admission::refuse_as_overdue(RankProcess& process) {

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "archive/rule.h"
+#include "bootstrap/control.h"
 #include "bootstrap/launcher_page.h"
 #include "launcher/host/host.h"
 
@@ -19,6 +21,8 @@ class Admission {
   // Until then they may use the table to connect, and to set up if all have asked for that.
   void update(bool may_admit);
   void refuse_as_overdue(RankProcess& process);
+  // For the next program of the ranks' script.
+  void note_choices(const archive::Wish& followed);
   void enter_barrier(Bytes puts) { gather_.contribute(mesh::Topic::kPmi, std::move(puts)); }
   void enter_fence(Bytes data);
 
@@ -99,6 +103,7 @@ class Admission {
   std::vector<Endpoint> table_;
   std::set<Rank> exited_;  // of that table
   uint32_t jobs_ = 0;
+  EarlierChoices choices_{.job_has_asks = host_.store.has_asks()};
   size_t tables_given_ = 0;
 };
 

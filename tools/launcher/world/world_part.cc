@@ -569,8 +569,10 @@ void WorldPart::on_store_request(const RankProcess& process, Fd socket) {
   const uint32_t job = run_->admission.jobs_begun() - 1;
   const bool runs_once = !run_->start.can_restart && host_.options.checkpoint_dir.empty();
   StoreRequest request;
-  if (!runs_once && recv(socket.get(), &request, sizeof request, MSG_PEEK | MSG_DONTWAIT) == sizeof request &&
-      request.object != 0 && run_->job_of_object.emplace(request.object, job).first->second != job)
+  const bool is_read = recv(socket.get(), &request, sizeof request, MSG_PEEK | MSG_DONTWAIT) == sizeof request;
+  if (is_read && request.kind == StoreRequest::Kind::kAccept) run_->admission.note_choices(request.wish);
+  if (!runs_once && is_read && request.object != 0 &&
+      run_->job_of_object.emplace(request.object, job).first->second != job)
     return run_->fault_finder.on_reused_identity(process);
   host_.store.serve(std::move(socket), id_, run_->start.world.incarnation, process.rank(), runs_once ? job : 0);
 }
