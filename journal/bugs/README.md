@@ -180,6 +180,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [With `directory_interval_steps`, a job ended without its latest saves](saves-that-skipped-the-directory.md)
 - [Two short tables gave a wrong result, and ended a sweep](tables-that-were-too-short.md)
 - [A kill just after the `same-work-*` note keeps the permission and loses the `--redo`](kill-after-the-same-work-note-drops-the-redo.md)
+- [A choice depended on a launcher, a process or a clock](choices-of-one-launcher.md)
+- [An old disk marked a new survey's tasks as done](old-disk-marks-a-new-surveys-tasks-done.md)
 - [A damaged choice gave way to the branch that the user had left](damaged-choice-gave-way.md)
 - [A lost checkpoint was awaited at every restart](lost-checkpoint-is-awaited.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
