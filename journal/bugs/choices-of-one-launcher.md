@@ -9,6 +9,7 @@
 | `resume-step-also-takes-the-scripts-next-program` | In `./forward && ./backward`, the second took its own step 40, which came from the mistake: 1110 for 110. | What earlier loops had chosen lived in the process. | The launcher hears it with each accepted restore, and tells the next program. |
 | `redo-of-a-waiting-task-is-forgotten-without-local-disks` | The job was stopped before the redone task's turn, and the next took up the rejected work. | Only that task's own ranks wrote to the directory. | A redo is an ask, which every task notes in the directory that it opens. |
 | `slow-clock-keeps-a-rejected-later-loop` | One host was an hour ahead during `second:40`. A later `main:40` kept what `second` had saved. | A choice's number was the latest of the members' dates. | A place dates each ask after all that it has, and a choice takes its ask's date. |
+| `wrong-date-of-every-host-reorders-choices` | The same with one host, and with `--redo`. The fixer wrote it, since the one above passes if only host 0 is asked for the date. | As above. | As above. |
 | `redo-is-refused-for-the-checkpoints-that-it-ignores` | A mended program with a larger state or a new description was given up. So was a task whose old files were empty. | The directory was checked against the object before the choice was applied. A file with no label counted as wanted. | Only what the choice has not left is checked. A fresh start's note has the highest count that it leaves. |
 | `requeued-job-with-two-chosen-steps-is-refused` | The second requeue of `main:100,second:40` ended with 1. | The new choice of `main` overwrote the chosen step in the labels of `second`. | A choice that is only carried keeps that step. |
 

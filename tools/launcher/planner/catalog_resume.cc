@@ -225,8 +225,9 @@ bool is_still_wanted(const StoredObject& earlier, const Evidence& evidence, cons
   if (!earlier.saved) return false;
   const Checkpoint& known = earlier.saved->checkpoint;
   const bool is_stray = evidence.requester && earlier.saved->is_missing() && is_inside_other_work(known, catalog);
-  return !is_stray && !objection_to(known, !earlier.choice.is_of_other_command, evidence.requester) &&
-         !(known.has_label() && choose({&known.label, 1}, evidence.wish()).empty());
+  const bool is_left =
+      known.has_label() ? choose({&known.label, 1}, evidence.wish()).empty() : evidence.wish().leaves_earlier_jobs();
+  return !is_stray && !is_left && !objection_to(known, !earlier.choice.is_of_other_command, evidence.requester);
 }
 
 // A host that is lost takes its findings with it, but not the knowledge that the checkpoint was saved.

@@ -67,8 +67,10 @@ void StoredObject::pass_over(const archive::Label& other) {
 }
 
 bool StoredObject::has_gone_back() const {
-  return saved && choice.passed_over && is_ahead(*choice.passed_over, saved->checkpoint.label) &&
-         !choose({&*choice.passed_over, 1}, choice.wish()).empty();
+  if (!saved || !choice.passed_over || !is_ahead(*choice.passed_over, saved->checkpoint.label)) return false;
+  const archive::Wish wish = choice.wish();
+  const std::vector<size_t> order = choose(std::array{*choice.passed_over, saved->checkpoint.label}, wish);
+  return wish.has_step ? !order.empty() && order[0] == 0 : std::ranges::count(order, 0) != 0;
 }
 
 void StoredObject::revise(const StoredObject& chosen) {
