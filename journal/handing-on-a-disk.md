@@ -26,6 +26,6 @@ and another survey's list of done tasks.
 ## What is left
 
 - The leaver keeps its files. If it is used again, its vote on another job's checkpoint exists twice, and two branches can arise. Neither removes the other.
-- A file whose trailer is damaged is not handed on, since nothing can read it. One that the disk refuses to read fails the drain.
-- A host whose disk does not answer at all may leave, unless it is known to have such files.
+- A file whose trailer is damaged is not handed on, since nothing can read it, so nothing is lost with it. One that the disk refuses to read fails the drain.
+- A host whose disk has stopped answering may leave, if its search had found no such files. If the search never ended, [the drain fails](bugs/drain-of-an-unsearched-disk.md).
 - A heir's launcher has read its marks of finished jobs at its start, so the marks that it is handed count only for later jobs.

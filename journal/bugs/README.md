@@ -182,6 +182,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A kill just after the `same-work-*` note keeps the permission and loses the `--redo`](kill-after-the-same-work-note-drops-the-redo.md)
 - [A choice depended on a launcher, a process or a clock](choices-of-one-launcher.md)
 - [An old disk marked a new survey's tasks as done](old-disk-marks-a-new-surveys-tasks-done.md)
+- [A drain succeeded though nobody had seen the disk](drain-of-an-unsearched-disk.md)
 - [A damaged choice gave way to the branch that the user had left](damaged-choice-gave-way.md)
 - [A lost checkpoint was awaited at every restart](lost-checkpoint-is-awaited.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)

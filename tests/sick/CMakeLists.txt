@@ -12,7 +12,7 @@ function(sick_host_tests file)
 endfunction()
 
 sick_host_tests(slow_test.py SlowLink VerySlowLink SlowDisks BusyDisk Suspension HandOver SecondDrain NoticesWithoutRestarts EndedHostByHost)
-sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool LargePacketsInAPool LateVote FewDescriptors)
+sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool UnsearchedDisk LargePacketsInAPool LateVote FewDescriptors)
 sick_host_tests(ranks_test.py UnfitSpares LostSpare StuckProcesses LongSaveOfADrain FinishedHosts LateSpare CutOffTask WaitingTask)
 halyard_known_bug(cut_off_task_without_restarts SHOWS "in vain for the save"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/ranks_test.py

@@ -1,4 +1,5 @@
 """Hosts that the keepers hear, but whose disk or link passes no data."""
+import shutil
 import signal
 import tempfile
 import time
@@ -47,6 +48,21 @@ class StalledDiskInAPool(SickTest):
         self.assertEqual(self.said().count("restored"), 5, self.job)
         (self.folder / "disk-3.stall").unlink()
         self.finish()
+
+
+class UnsearchedDisk(SickTest):
+    def test_a_drain_fails_since_nobody_knows_what_it_holds(self) -> None:
+        job = self.start(2, 2, 64, disks=True, timeout=6, options=["--tasks", 2, "--ranks-per-task", 1])
+        disk = shutil.copytree(self.folder / "disk-0", self.folder / "late", ignore=shutil.ignore_patterns("done-tasks-*"))
+        with open(self.folder / "late.pace", "w") as pace:
+            pace.truncate(10**10)  # it can be locked, but no read returns
+        job.environment["SLOW_DISK"] = str(disk)
+        late = job.launch_spare(2, self.network[0], "run", "--restarts", 3, "--tasks", 2, "--ranks-per-task", 1, "--checkpoint-dir", disk,
+                                program=self.program)
+        late.wait_for("joining the running job as host 2")
+        drain = self.begin_drain(2)
+        self.assertNotEqual(drain.wait(), 0, job)
+        self.assertIn("nobody knows what it holds", str(drain))
 
 
 class LargePacketsInAPool(SickTest):

@@ -183,11 +183,13 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
   return changes;
 }
 
-// A disk that does not answer can hand nothing on, so it holds its host only if it is known to have such files.
+// A disk that does not answer can hand nothing on, so it holds its host only if it is known to have such files, or
+// has never been searched. A machine with notice goes whatever it has.
 bool handover_needs(const Record& record, const Survey& survey, Token host) {
   const Observation* seen = survey.of(host);
-  if (!seen || !seen->report.store.released || !hands_files_on(record, host)) return false;
+  if (!seen || !hands_files_on(record, host)) return false;
   const StoreReport& store = seen->report.store;
+  if (!store.released) return !store.search_error.empty() && record.member(host)->leaving == Member::Leaving::kDrain;
   return store.is_stalled ? store.handover == StoreReport::Handover::kPending
                           : store.handover != StoreReport::Handover::kDone;
 }

@@ -139,6 +139,9 @@ std::string obstacle_to_hand_over(const Situation& situation) {
         return saved->remark;
   for (const auto& [host, seen] : situation.survey.hosts)
     if (situation.hears(host) && !seen.report.store.drain_error.empty()) return seen.report.store.drain_error;
+  for (const auto& [host, seen] : situation.survey.hosts)
+    if (!seen.report.store.search_error.empty() && handover_needs(situation.record, situation.survey, host))
+      return seen.report.store.search_error + ", so nobody knows what it holds";
   for (const auto& [host, member] : situation.record.members)
     if (done_tasks_need(situation, host) && !situation.record.is_placed(host))
       return "no host that stays can record in its --checkpoint-dir which tasks are done";
