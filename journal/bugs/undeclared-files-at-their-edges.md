@@ -40,6 +40,17 @@ The model of [the proof](../files-by-proof.md#the-model) then got folders, links
 | `mapping-draws-no-warning` | Steps set their places in a `numpy.memmap`, and a calm run did not warn. | Every mapped file was private. | Only one that a step maps and removes is forgotten, as Open MPI's are. |
 | `rehearsal-hides-a-file`* | A rehearsal gets `SIGKILL` while a file of the user's is put aside. | Only a destructor put it back. | Another process does, in a session of its own, once the rehearsal's socket closes. After a power cut the next rehearsal does. |
 
+## Found later
+
+Model testers of 04cf411e found these. The names have no prefix.
+
+| Script | How it showed | Cause | Fix |
+|---|---|---|---|
+| `npy-calls-are-not-watched` | An image that steps stack by `halyard_grid_read_npy` and `halyard_grid_write_npy` is 15 for 12, with status 0. | The library's own calls have no hooks. | Those two log what they do. |
+| `mpi-iread-total-is-counted-twice` | So is a total that `MPI_File_iread_at` reads. | It uses `aio_read`. | That has a hook. |
+| `left-branch-resumes-on-the-other-branchs-snapshots` | After a trial with `--resume-step`, the branch that was left reads the trial's snapshots, with status 0. | A file that this life never changes was taken to be unchanged by lost steps, but those were another job's. | In a new job, a saved file with another length or date counts as changed, unless the job's whole folder is another, as after a copy: `files.BetweenJobs`. The script is a shorter form of the tester's. |
+| `mpich-whole-snapshots-end-with-65`* | Snapshots by `MPI_File_write` through a view, or by `MPI_File_write_ordered`, end a right job with 65. | ROMIO reads the gaps and writes them back, and keeps its shared pointer in a file. | `MPI_File_open` has a hook, and a file that is opened only to write has no reads. A lock around the read would not do as a sign: a total has one too. The pointer's file is MPI's own. |
+
 **K29:** a rehearsal saw only the working directory. Each rank of its first run now lists the files that the watch saw it change, and those are compared wherever they lie (`rehearsal.OtherFindings`).
 It still tries only task 0 and 16 loops, as it says: each more costs a run.
 
@@ -55,5 +66,6 @@ These have no script:
 
 - On a file system with whole seconds, one host reads a stale file and another changes and then replaces it, all within the second in which a lost step wrote it. The dates cannot order those.
 - A folder is moved that lacks a file of which the moving rank has never heard, or a wrapper clears snapshots of a form that steps remove too. Both are [choices that no call shows](../files-by-proof.md#what-cannot-be-seen).
+- A file of `halyard_file_add` keeps the rows of a trial from an earlier step. It is exempt from the watch, since lost steps change it too.
 - A private file that is copied, and not renamed, is like a buffer of the program's own. A calm run does not warn of one that is renamed, since no save follows.
 - These right programs end with 65: one whose whole snapshots have holes, in Fortran; one that ends a child before the preloaded library has reported; and one that replaces an input at its end, and resumes a checkpoint of 0.3.0.

@@ -8,6 +8,7 @@
 #include "api/checks.h"
 #include "api/process.h"
 #include "checkpoint/checkpoint.h"
+#include "checkpoint/files/open_watch.h"
 #include "halo/whole_field.h"
 
 using namespace halyard;
@@ -75,8 +76,10 @@ halyard_status move_field(halyard_grid handle, int index, int call, const void* 
     const halyard_order order = type ? HALYARD_ORDER_C : grid.decomposition().order();
     if (call == kScatter) field().scatter(static_cast<const std::byte*>(other), order, root);
     if (call == kGather) field().gather(static_cast<std::byte*>(const_cast<void*>(other)), order, root);
-    if (call == kReadNpy) field().read_npy(static_cast<const char*>(other));
-    if (call == kWriteNpy) field().write_npy(static_cast<const char*>(other));
+    const auto* const path = static_cast<const char*>(other);
+    if (call == kReadNpy && members.self() == root) checkpoint::log_own_read(path);
+    if (call == kReadNpy) field().read_npy(path);
+    if (call == kWriteNpy) field().write_npy(path, checkpoint::log_own_replacement);
   });
 }
 

@@ -279,7 +279,7 @@ void WholeField::read_npy(const char* path) const {
   work.share();
 }
 
-void WholeField::write_npy(const char* path) const {
+void WholeField::write_npy(const char* path, void (*watch)(const char* path, FunctionRef<void()> replace)) const {
   const Decomposition& cut = grid_.decomposition();
   agree(CollectiveCall::kWriteNpy, 0, cut.order());
   const NpyHeader header = NpyHeader::of_field(type_, whole_.high, cut.dimensions(), field_.components(),
@@ -302,7 +302,7 @@ void WholeField::write_npy(const char* path) const {
       work.attempt([&] { file.value().append(slab); });
     });
   });
-  work.attempt([&] { file.value().commit(); });
+  work.attempt([&] { watch(path, [&] { file.value().commit(); }); });
   work.share();
 }
 

@@ -1,6 +1,7 @@
 // Moves a whole field between the members' blocks and one array, or one .npy file. Ghost cells take no part.
 #pragma once
 
+#include "base/function_ref.h"
 #include "base/value_type.h"
 #include "halo/grid.h"
 
@@ -19,7 +20,8 @@ class WholeField {
   void gather(std::byte* whole, halyard_order order, Member root) const;
   // Member 0 alone uses the file, a slab at a time.
   void read_npy(const char* path) const;
-  void write_npy(const char* path) const;
+  // At member 0, `watch` is to run the call that gives the file its name.
+  void write_npy(const char* path, void (*watch)(const char* path, FunctionRef<void()> replace)) const;
 
  private:
   class Conveyor;

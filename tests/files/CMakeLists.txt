@@ -29,7 +29,7 @@ files_tests(random_test.py RandomPrograms RandomPowerCuts)
 files_tests(undeclared_test.py InDoubt NotInDoubt OpenedBySteps ClearedByAnother PowerCut AtTheExit)
 files_tests(containers_test.py RowsAdded RowsSet KeptOpen WriteAheadLog)
 files_tests(safe_test.py WholeFiles Shared CoarseDates SameNames Scratch Lost Harmless)
-files_tests(edges_test.py Descriptors Moves PrivateNames FullTable Databases Starts)
+files_tests(edges_test.py Descriptors Moves BetweenJobs PrivateNames FullTable Databases Starts)
 foreach(bug BareCall SkipIfItExists OwnBuffer)
   halyard_known_bug(files.${bug} SHOWS ": wrong with status 0" CONTROL calm
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_SOURCE_DIR}/tests/checkpoint:${PROJECT_BINARY_DIR}/python

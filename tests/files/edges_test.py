@@ -4,7 +4,9 @@ import os
 import shutil
 import sqlite3
 import subprocess
+import tempfile
 import unittest
+from pathlib import Path
 
 from programs import FilesTest
 from scripts import PYTHON
@@ -68,7 +70,8 @@ class Moves(Edges):
 
     def test_two_names_that_steps_exchange_are_named(self) -> None:
         self.stepping("step or (put('a', 'a'), put('b', 'b')); assert ctypes.CDLL('./swap.so').swap() == 0")
-        self.compile('#define _GNU_SOURCE\n#include <stdio.h>\nint swap(void) { return renameat2(-100, "a", -100, "b", RENAME_EXCHANGE); }', "-shared", "-o", "swap.so")
+        self.compile('#define _GNU_SOURCE\n#include <stdio.h>\nint swap(void) { return renameat2(-100, "a", -100, "b", RENAME_EXCHANGE); }',
+                     "-shared", "-o", "swap.so")
         self.assert_in_doubt(self.job("7"), "the file 'a'")
 
     def test_a_snapshot_that_the_set_up_empties_through_a_link_is_named(self) -> None:
@@ -86,6 +89,23 @@ class Moves(Edges):
     def test_one_that_the_set_up_makes_unless_it_is_there_is_safe_once_it_is_saved(self) -> None:
         self.stepping("pass", "(file := take('settings')) and print('x', file=open(file, 'w'))")
         self.assert_quiet("8 11")
+
+
+class BetweenJobs(Edges):
+    def setUp(self) -> None:
+        super().setUp()
+        self.stepping("put(f'u-{step}')", after="[open(f'u-{step}').read() for step in range(12)]")
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+
+    def test_a_saved_snapshot_that_something_has_replaced_is_named(self) -> None:
+        (self.folder / "new").write_text("y")
+        (self.folder / "new").rename(self.folder / "u-2")
+        self.assert_in_doubt(self.job("11", DIRECTORY="saved"), "the file 'u-2' was written by a saved step, and something else")
+
+    def test_the_jobs_folder_may_be_copied_with_no_dates(self) -> None:
+        copy = Path(self.enterContext(tempfile.TemporaryDirectory())) / "copy"
+        self.folder = shutil.copytree(self.folder, copy, copy_function=shutil.copy)
+        self.lines(self.job("11", DIRECTORY="saved"))
 
 
 class PrivateNames(Edges):

@@ -303,7 +303,8 @@ void FileHistory::begin_steps(uint64_t loop, uint64_t tick) {
   first_step_tick_ = std::min(first_step_tick_, tick);
 }
 
-uint64_t FileHistory::marks_of_comparison(const std::string& name, const WatchNote& note) {
+// A link may have been written under its other name, which has gone since.
+uint64_t FileHistory::marks_of_comparison(const std::string& name, const WatchNote& note, bool may_be_altered) {
   const Stamp found = file_system_.stamp_of(name);
   if (note.stamp.exists() && file_system_.is_elsewhere(note, found)) return Deeds::kUnlike | Deeds::kElsewhere;
   if (found.exists() && note.stamp.exists() && found.length == 0 && note.stamp.length == 0) return Deeds::kAsSaved;
@@ -311,15 +312,15 @@ uint64_t FileHistory::marks_of_comparison(const std::string& name, const WatchNo
       (!note.has(WatchNote::kUnsettled) || (note.digest != 0 && note.digest == file_system_.digest_of(name))))
     return Deeds::kAsSaved;
   const bool is_gone = note.stamp.exists() && (!found.exists() || found.length < note.stamp.length);
-  if (note.has(WatchNote::kLink) && found.exists() &&
-      (found.length != note.stamp.length || found.written_at != note.stamp.written_at))
-    return Deeds::kUnlike | Deeds::kUpdated;  // perhaps under its other name, which has gone since
-  return Deeds::kUnlike | (is_gone ? uint64_t{Deeds::kGone} : 0);
+  const bool is_altered = (may_be_altered || note.has(WatchNote::kLink)) && found.exists() &&
+                          note.stamp.written_at != 0 &&
+                          (found.length != note.stamp.length || found.written_at != note.stamp.written_at);
+  return Deeds::kUnlike | (is_gone ? uint64_t{Deeds::kGone} : 0) | (is_altered ? uint64_t{Deeds::kAltered} : 0);
 }
 
 // What only the first start or step 0 has made is skipped as much as the steps are.
 void FileHistory::skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick,
-                            bool is_of_this_job) {
+                            const SavedHistory& all) {
   File& file = files_[name];
   const WatchNote& note = saved.note;
   for (const auto& [era, deeds] : saved.story)
@@ -338,7 +339,9 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
   Deeds& deeds = file.story[era_];
   deeds.marks = marks;
   if (!is_skipped) return;
-  deeds.marks |= Deeds::kSkipped | marks_of_comparison(name, note);
+  // Another job may have run in between. But a copy of the job's folder has other dates.
+  const bool may_be_altered = !all.is_of_this_job && (all.folder == file_system_.own_folder() || name.starts_with('/'));
+  deeds.marks |= Deeds::kSkipped | marks_of_comparison(name, note, may_be_altered);
   if (note.has(WatchNote::kOpen)) deeds.marks |= Deeds::kWasOpen;
   deeds.saved_whole_tick = note.whole_tick;
   deeds.saved_update_tick = note.update_tick;
@@ -351,7 +354,7 @@ void FileHistory::skip_file(const std::string& name, const SavedHistory::File& s
       own_marks | (note.marks & (WatchNote::kPrivate | WatchNote::kMapped | WatchNote::kLink | WatchNote::kUnsettled));
   file.is_restored = true;
   unsettled_.erase(name);
-  if (is_of_this_job || !deeds.has(Deeds::kGone) || file_system_.stamp_of(name).exists()) return;
+  if (all.is_of_this_job || !deeds.has(Deeds::kGone) || file_system_.stamp_of(name).exists()) return;
   // Between two jobs, the user may well have put the output elsewhere.
   deeds.marks &= ~uint64_t{Deeds::kGone};
   file.note.stamp = {};
@@ -389,7 +392,7 @@ void FileHistory::skip(const SavedHistory& saved, uint64_t tick, bool is_by_hand
   finds_all_noted_ &= !saved.lacks_files;
   thinned_.insert(saved.thinned.begin(), saved.thinned.end());
   tick_after_save_by_hand_ = is_by_hand ? tick : 0;
-  for (const auto& [name, file] : saved.files) skip_file(name, file, tick, saved.is_of_this_job);
+  for (const auto& [name, file] : saved.files) skip_file(name, file, tick, saved);
   mark_what_was_emptied(saved);
 }
 
@@ -422,6 +425,7 @@ SavedHistory FileHistory::save(uint64_t loop, uint64_t tick) {
   const auto first = first_ticks_.find(loop);
   SavedHistory saved{
       .tick = tick, .lacks_files = lacks_files_, .thinned = thinned_, .start = start_, .inputs = inputs_};
+  saved.folder = file_system_.own_folder();
   const auto add = [&](const std::string& name) {
     const File& file = files_.at(name);
     SavedHistory::File own{file.note, has_gone_back_ ? story_of(name, file) : Story()};

@@ -26,6 +26,8 @@ class FileSystem {
   // As local_machine_of.
   virtual uint64_t machine_of(const std::string& name) = 0;
   virtual bool is_elsewhere(const WatchNote& note, const Stamp& found) = 0;
+  // The inode of the folder in which the process began.
+  virtual uint64_t own_folder() = 0;
   virtual int64_t steady_time() = 0;
 };
 
@@ -134,11 +136,11 @@ class FileHistory {
   void settle_writable(const std::string& name, File& file, const Stamp& found, uint64_t tick);
   void refresh(const std::string& name, File& file);
   void settle_stamps();
-  void skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick, bool is_of_this_job);
+  void skip_file(const std::string& name, const SavedHistory::File& saved, uint64_t tick, const SavedHistory& all);
   void mark_what_was_emptied(const SavedHistory& saved);
   void note_thinning(const std::string& name);
   void look_for_first_snapshots();
-  uint64_t marks_of_comparison(const std::string& name, const WatchNote& note);
+  uint64_t marks_of_comparison(const std::string& name, const WatchNote& note, bool may_be_altered);
   Story story_of(const std::string& name, const File& file);
   void warn(const std::string& name, FileDoubt risk);
   bool is_in_steps(uint64_t tick) const;

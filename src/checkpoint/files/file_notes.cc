@@ -103,6 +103,9 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kBesideFormerRanks:
       return "is one rank's own, and has been written again by fewer ranks, so the files of former ranks may be left "
              "beside it; remove those, and let only rank 0 write output or all ranks share it";
+    case kAltered:
+      return "was written by a saved step, and something else has written it since, such as a job from another step; "
+             "resume from a step before it was written";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }

@@ -76,6 +76,7 @@ enum class FileDoubt : uint32_t {
   kLinked,
   kReadBeforeMade,
   kBesideFormerRanks,
+  kAltered,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);

@@ -107,6 +107,7 @@ void divert_slot(const dl_phdr_info& object, void** slot, bool is_for_calls, con
   const auto& [own, over_a_tool] = std::tie(diversion.own, diversion.over_a_tool);
   if (!present || present == own.replacement || present == over_a_tool.replacement) return;
   const bool is_unbound = is_for_calls && has_in_segment(object, reinterpret_cast<uintptr_t>(present), PT_LOAD);
+  if (is_unbound && !*own.real) return;
   if (is_unbound || present == *own.real || diversion.is_in_library) return set_slot(object, slot, own.replacement);
   if (!is_for_calls || !over_a_tool.replacement) return;
   void* tools = nullptr;
@@ -140,7 +141,7 @@ void divert_in(const dl_phdr_info& object, std::span<const Diversion> diversions
     const uint32_t kind = ELF64_R_TYPE(relocation.r_info);
     const uintptr_t address = object.dlpi_addr + relocation.r_offset;
     const auto fits = [&](const Diversion& each) {
-      return *name == *each.name && std::strcmp(name, each.name) == 0 && *each.own.real &&
+      return *name == *each.name && std::strcmp(name, each.name) == 0 && (*each.own.real || each.over_a_tool.real) &&
              (!each.library || names_library(object, each.is_in_library ? DT_SONAME : DT_NEEDED, each.library));
     };
     if ((kind != kCall && kind != kAddress && kind != kData) || address % alignof(void*) != 0) return;

@@ -22,7 +22,7 @@ struct Hook {
 struct Diversion {
   const char* name;
   Hook own;
-  Hook over_a_tool{};             // for imports that a profiler, say, has turned to a function of its own
+  Hook over_a_tool{};  // for imports that a profiler, say, has turned to its own function, or a later library defines
   const char* library = nullptr;  // if only code that names it calls the same function
   bool is_in_library = false;     // only the calls of that library itself are meant
 };

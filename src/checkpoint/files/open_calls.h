@@ -66,6 +66,9 @@ struct Named {
   }
 };
 
+// It reads no byte for the program through what it is opening. That publishes nothing.
+[[gnu::visibility("hidden")]] inline constinit std::atomic<long> thread_that_only_writes = 0;
+
 class Opening {
  public:
   Opening(int at, const char* name, int flags, mode_t mode = 0) : at_(at), name_(name), flags_(flags), mode_(mode) {}
@@ -101,8 +104,10 @@ class Opening {
       event.made_at = std::exchange(event.found, emptied_).changed_at;
       if (is_new && (mode_ & ACCESSPERMS) == (S_IRUSR | S_IWUSR)) event.flags = FileEvent::kIsPrivate;
     } else if (access != O_RDONLY) {
-      const bool is_tracked = can_track && !appends && begin_to_track(descriptor, facts, access == O_RDWR);
-      if (access == O_RDWR && !is_tracked) log_at_descriptor(event, descriptor);
+      const long writer = thread_that_only_writes.load(std::memory_order_relaxed);
+      const bool can_read = access == O_RDWR && (writer == 0 || writer != syscall(SYS_gettid));
+      const bool is_tracked = can_track && !appends && begin_to_track(descriptor, facts, can_read);
+      if (can_read && !is_tracked) log_at_descriptor(event, descriptor);
       event.how = kWritable;
       event.flags = appends ? FileEvent::kAppends : is_tracked ? FileEvent::kIsTracked : 0;
     }

@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/digest.h"
+#include "base/file_names.h"
 #include "base/time.h"
 #include "checkpoint/files/exec_calls.h"
 #include "checkpoint/files/loaded_code.h"
@@ -97,6 +98,19 @@ int for_mapping(int descriptor, int protection, int flags) {
   X(void*, name, (void* place, size_t bytes, int protection, int flags, int file, off_t at), \
     real(place, bytes, protection, flags, for_mapping(file, protection, flags), at))
 
+// ROMIO writes a file's scattered parts by reading what lies between them, and writing that back. The program cannot
+// read through a file that it has opened so. The mode has this bit in MPICH and in Open MPI.
+int opening_for_mpi(int mode, FunctionRef<int()> open) {
+  constexpr int kWriteOnly = 4;
+  if ((mode & kWriteOnly) != 0) thread_that_only_writes.store(gettid(), std::memory_order_relaxed);
+  const int result = open();
+  if ((mode & kWriteOnly) != 0) thread_that_only_writes.store(0, std::memory_order_relaxed);
+  return result;
+}
+#define MPI_CALL(X, name)                                                          \
+  X(int, name, (void* group, const char* path, int mode, void* hints, void* file), \
+    opening_for_mpi(mode, [&] { return real(group, path, mode, hints, file); }))
+
 // The second of each is for an import that another tool has taken.
 // NOLINTBEGIN(bugprone-macro-parentheses)
 #define DEFINE_CALL(Result, name, parameters, expression) \
@@ -124,6 +138,8 @@ HALYARD_DESCRIPTOR_CALLS(DEFINE_CALLS)
 HALYARD_EXEC_CALLS(DEFINE_CALL)
 MAPPING_CALL(DEFINE_CALL, mmap)
 MAPPING_CALL(DEFINE_CALL, mmap64)
+MPI_CALL(DEFINE_CALLS, MPI_File_open)
+MPI_CALL(DEFINE_CALLS, PMPI_File_open)
 
 constinit std::atomic<FreeWatcher*> free_watcher = nullptr;
 void (*real_free)(void*) = nullptr;
@@ -180,7 +196,8 @@ auto diversions() {
                     of_fortran("write", write_for_unit, &real_write_for_unit, true),
                     of_module_user("write", write_for_unit, &real_write_for_unit),
                     HALYARD_OPEN_CALLS(LIST_CALLS) HALYARD_MOVE_CALLS(LIST_CALLS) HALYARD_DESCRIPTOR_CALLS(LIST_CALLS)
-                        HALYARD_EXEC_CALLS(LIST_CALL) MAPPING_CALL(LIST_CALL, mmap) MAPPING_CALL(LIST_CALL, mmap64)};
+                        HALYARD_EXEC_CALLS(LIST_CALL) MAPPING_CALL(LIST_CALL, mmap) MAPPING_CALL(LIST_CALL, mmap64)
+                            MPI_CALL(LIST_CALLS, MPI_File_open) MPI_CALL(LIST_CALLS, PMPI_File_open)};
 }
 #undef DEFINE_CALL
 #undef DEFINE_CALLS
@@ -188,6 +205,7 @@ auto diversions() {
 #undef LIST_CALL
 #undef LIST_CALLS
 #undef MAPPING_CALL
+#undef MPI_CALL
 
 // The children's library lies there too.
 std::string folder_of_library() {
@@ -256,6 +274,20 @@ void watch_opens_of_later_code() {
     if (void* const set = dlsym(library, "halyard_watch_on_load"))
       reinterpret_cast<void (*)(void (*)())>(set)(watch_opens_of_new_code);
   dlerror();  // the program must not find ours
+}
+
+void log_own_read(const char* path) {
+  const std::string resolved = path_of_file(name_of_file(path));
+  Named::of(AT_FDCWD, resolved.c_str(), 0).log(FileEvent::How::kRead, AT_FDCWD, resolved.c_str());
+}
+
+void log_own_replacement(const char* path, FunctionRef<void()> replace) {
+  const std::string resolved = path_of_file(name_of_file(path));
+  const Named before = Named::of(AT_FDCWD, resolved.c_str(), 0);
+  replace();
+  FileEvent event{.how = FileEvent::How::kReplaced, .device = before.device, .found = before.stamp};
+  event.made_at = Named::of(AT_FDCWD, resolved.c_str(), 0).stamp.changed_at;
+  if (open_log) open_log->add(event, {resolved});
 }
 
 uint64_t present_tick() { return open_log ? open_log->tick.load(std::memory_order_relaxed) : 0; }

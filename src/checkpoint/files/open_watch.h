@@ -22,6 +22,10 @@ void watch_opens_of_later_code();
 using FreeWatcher = void(void* block, size_t bytes);
 void set_free_watcher(FreeWatcher* watcher);
 
+// The library's own calls are not watched. These log one that it makes for the program, on the whole of a file.
+void log_own_read(const char* path);
+void log_own_replacement(const char* path, FunctionRef<void()> replace);
+
 // Any thread may call these. See OpenLog::tick.
 uint64_t present_tick();
 uint64_t next_tick();

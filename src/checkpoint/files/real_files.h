@@ -14,9 +14,11 @@ class RealFiles : public FileSystem {
   bool is_older_than(const std::string& name, const Stamp& stamp, const WorkStart& start) override;
   uint64_t machine_of(const std::string& name) override;
   bool is_elsewhere(const WatchNote& note, const Stamp& found) override;
+  uint64_t own_folder() override { return own_folder_; }
   int64_t steady_time() override;
 
  private:
+  const uint64_t own_folder_ = facts_of_file(".").st_ino;
   std::map<std::string, uint64_t> machines_;  // by folder
 };
 

@@ -15,6 +15,7 @@ void SavedHistory::merge(SavedHistory other) {
   lacks_files |= other.lacks_files;
   thinned.merge(other.thinned);
   if (start.machine == 0) start = other.start;
+  if (folder == 0) folder = other.folder;
   inputs.merge(other.inputs);
   files.merge(other.files);
   for (const auto& [name, theirs] : other.files) {  // those that both have
@@ -38,6 +39,7 @@ std::string SavedHistory::encode() const {
   put(uint64_t{thinned.size()});
   for (const uint64_t form : thinned) put(form);
   put(start);
+  put(folder);
   put(uint64_t{inputs.size()});
   for (const auto& [key, version] : inputs) put(std::array{key, version});
   put(uint64_t{files.size()});
@@ -63,6 +65,7 @@ SavedHistory SavedHistory::decode(const std::string& bytes) {
   SavedHistory saved{tick, lacks_files != 0};
   for_each_item([&] { saved.thinned.insert(reader.get<uint64_t>()); });
   saved.start = reader.get<WorkStart>();
+  saved.folder = reader.get<uint64_t>();
   for_each_item([&] {
     const auto [key, version] = reader.get<std::array<uint64_t, 2>>();
     saved.inputs[key] = version;

@@ -53,6 +53,7 @@ struct SavedHistory {
   WorkStart start{};
   std::map<std::string, File> files{};
   std::map<uint64_t, uint64_t> inputs{};  // the version that a calm run first reads, by a digest of the name
+  uint64_t folder = 0;                    // see FileSystem::own_folder
   bool is_of_this_job = true;             // the restore says so
 
   // Adds another member's, after a recut.

@@ -105,7 +105,8 @@ bool may_be_shared_memory(const std::string& path) {
 
 bool is_no_output(const std::string& path) {
   if (is_the_kernels(path) || path.find("/__pycache__/") != path.npos) return true;
-  if (path.find("/.halyard-") != path.npos) return true;  // see NewFile
+  if (path.find("/.halyard-") != path.npos) return true;               // see NewFile
+  if (path.find(".shfp.", path.rfind('/')) != path.npos) return true;  // ROMIO's shared pointer into a file
   if (is_in_cache(path)) return true;
   constexpr std::array kFoldersOfMpi{"OMPI_FILE_LOCATION", "OMPI_MCA_orte_top_session_dir", "PMIX_DSTORE_21_BASE_PATH",
                                      "PMIX_DSTORE_ESH_BASE_PATH", "HALYARD_REHEARSAL"};

@@ -52,6 +52,7 @@ class Life {
   bool is_left_wrong() const { return is_changed() && !is_right; }
   FileDoubt how_it_is_wrong() const {
     if (has(Deeds::kElsewhere)) return FileDoubt::kElsewhere;
+    if (is_only_altered()) return FileDoubt::kAltered;
     if (was_emptied_before_a_skip || is_gone) return how_it_has_lost_output();
     if (!has(Deeds::kAppended)) return FileDoubt::kAddedAgain;
     return has(Deeds::kSkipped) ? FileDoubt::kAppended : FileDoubt::kAppendedUnnoted;
@@ -61,6 +62,7 @@ class Life {
     return is_gone ? FileDoubt::kShorter : FileDoubt::kFilledAnew;
   }
   FileDoubt how_it_is_read_back() const {
+    if (is_only_altered()) return FileDoubt::kAltered;
     if (has(Deeds::kFoundEmpty) && has(Deeds::kRemoved) && !has(Deeds::kSkipped)) return FileDoubt::kReadBeforeMade;
     return has(Deeds::kUpdated | Deeds::kAppended) && !has(Deeds::kReplaced) ? FileDoubt::kAddedAgain
                                                                              : FileDoubt::kCountedAgain;
@@ -75,6 +77,8 @@ class Life {
   std::optional<FileDoubt> doubt;  // which nothing can cure
 
  private:
+  bool is_only_altered() const { return (marks & Deeds::kChanges) == Deeds::kAltered; }
+
   // Lost steps may have removed or emptied a file only if repeated ones do so too.
   bool is_new(uint64_t all_marks) const {
     constexpr uint64_t kRemovals = Deeds::kRemoved | Deeds::kSkipped;
@@ -160,7 +164,8 @@ std::optional<FileDoubt> verdict_of_one_file(const Story& story, const Circumsta
   }
   const Life life(story, circumstances.life, !inherited);
   const uint64_t changes = inherited ? Deeds::kChanges : life.marks & Deeds::kChanges;
-  if (const std::optional<FileDoubt> doubt = lasting_doubt(life, changes)) return doubt;
+  if (const std::optional<FileDoubt> doubt = lasting_doubt(life, changes))
+    return inherited == FileDoubt::kAltered ? inherited : doubt;
   if (!circumstances.is_over)
     return life.is_left_wrong() && life.has(Deeds::kAppended) ? std::optional(life.how_it_is_wrong()) : std::nullopt;
   if ((marks & (Deeds::kCleared | Deeds::kThinned)) == Deeds::kCleared) return FileDoubt::kCleared;

@@ -47,6 +47,7 @@ struct Deeds {
     kElsewhere = 1 << 9,
     kPrivate = 1 << 10,       // its name is that life's own
     kEmptiedEarly = 1 << 11,  // before the skip, which may have passed steps that wrote it and had no room for a note
+    kAltered = 1 << 23,       // it has been written since the save, perhaps by no code that this life repeats
     // What the calls have done:
     kReplaced = 1 << 12,
     kRemoved = 1 << 13,
@@ -63,7 +64,7 @@ struct Deeds {
   };
   static constexpr uint64_t kOfReaders =
       kUntouched | kFoundMissing | kFoundEmpty | kReadInSteps | kReadNothing | kThinned;
-  static constexpr uint64_t kChanges = kReplaced | kRemoved | kUpdated | kAppended;
+  static constexpr uint64_t kChanges = kAltered | kReplaced | kRemoved | kUpdated | kAppended;
 
   // The writes of one tick through descriptors that had left the old bytes.
   struct Cover {

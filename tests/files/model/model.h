@@ -69,6 +69,7 @@ class Folder : public FileSystem {
   bool is_older_than(const std::string&, const Stamp&, const WorkStart&) override { return false; }
   uint64_t machine_of(const std::string&) override { return 0; }
   bool is_elsewhere(const WatchNote&, const Stamp&) override { return false; }
+  uint64_t own_folder() override { return 1; }
   int64_t steady_time() override { return ++time_; }
 
   std::array<File, 2> files;
