@@ -25,6 +25,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 These can hang or end a job, or cost time:
 
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
+- [One host's network ended a job, or was reported late](one-bad-host-and-the-network.md)
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
 - [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)
 - [A drain waits 10 s for a group that has finished its shot](drain-between-shots.md)

@@ -192,10 +192,13 @@ void Connection::follow_relays(Time now) {
   const uint64_t read = paths_.bytes_read_from_relays();
   const uint64_t before = std::exchange(relayed_at_review_, read);
   if (stuck_since() > std::exchange(reviewed_at_, now)) relayed_when_stuck_ = read;
-  if (read - before >= thresholds::kLeastBulkBytes && before < relayed_when_stuck_ + kWindowBytes * paths_.count())
-    relay_busy_at_ = now;
+  bool is_busy =
+      read - before >= thresholds::kLeastBulkBytes && before < relayed_when_stuck_ + kWindowBytes * paths_.count();
   for (const PathId path : paths_.open())
-    if (link_.paths().is_relayed(path)) relay_busy_at_ = std::max(relay_busy_at_, paths_.bulk_delivered_at(path));
+    is_busy |= link_.paths().is_relayed(path) && paths_.bulk_delivered_at(path) == now;
+  busy_reviews_ = is_busy ? busy_reviews_ + 1 : 0;
+  if (is_busy) relay_busy_at_ = now;
+  if (busy_reviews_ >= thresholds::kReviewsOfASlowRelay) relay_slow_at_ = now;
 }
 
 // On a full link two probes may have to be sent, and wait in its queue, before one is answered.

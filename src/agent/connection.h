@@ -106,6 +106,8 @@ class Connection final : private Poller::Handler, private Target {
   const DamageRun& damage() const { return damage_; }
   // When data last moved to or from a relay, which explains why an acknowledgement is late.
   Time relay_busy_at() const { return relay_busy_at_; }
+  // The same, for longer than a free link takes to fill the buffers of a relay that passes nothing on.
+  Time relay_slow_at() const { return relay_slow_at_; }
   // When the peer or its kernel was last heard directly, which shows that the network works. Through a relay only
   // progress counts, since nothing shows why it fails to come.
   Time host_last_heard(Time now) const;
@@ -191,7 +193,9 @@ class Connection final : private Poller::Handler, private Target {
   uint64_t relayed_at_review_ = 0;   // PathSet::bytes_read_from_relays
   uint64_t relayed_when_stuck_ = 0;
   Time reviewed_at_ = kLongAgo;
+  int busy_reviews_ = 0;  // in a row
   Time relay_busy_at_ = kLongAgo;
+  Time relay_slow_at_ = kLongAgo;
   Time cut_until_{};  // see `on_large_packets_cut`
 };
 

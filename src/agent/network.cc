@@ -268,10 +268,12 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const Time since = awaits_path ? std::max(entry.path_awaited_since, now - setup_.settings.startup_timeout / 2)
                                  : connection.stalled_since();
   const ContactDeadlines grace = awaits_path || !ever_heard ? entry.first_contact : ContactDeadlines();
-  // A record on a slow path may take longer than the start-up timeout. The peer is still reminded meanwhile.
-  const Time owed = std::max({since, grace.whatever_the_cause - timeout, connection.relay_busy_at() - timeout / 4,
-                              connection.delivered_directly_at() - timeout});
   if (connection.is_congested(now)) entry.congested_at = now;
+  const bool was_congested = entry.congested_at > now - thresholds::congestion_memory(timeout);
+  const Time relayed = was_congested ? connection.relay_busy_at() : connection.relay_slow_at();
+  // A record on a slow path may take longer than the start-up timeout. The peer is still reminded meanwhile.
+  const Time owed = std::max(
+      {since, grace.whatever_the_cause - timeout, relayed - timeout / 4, connection.delivered_directly_at() - timeout});
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
   const Time damaged = connection.damage().blocks_since(since, now);
   if (connection.damage().is_habitual()) warn_of_damage(connection);
@@ -279,8 +281,7 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
     backlogs.push_back({connection.peer(), connection.endpoint(), owed, connection.host_last_heard(now),
                         connect_timing_out || connection.timing_out(),
                         connection.has_waited_for_ack(thresholds::ping_after(timeout), now), grace.on_a_slow_route,
-                        damaged, large_packets_[connection.endpoint().host].delivered_at,
-                        entry.congested_at > now - thresholds::congestion_memory(timeout)});
+                        damaged, large_packets_[connection.endpoint().host].delivered_at, was_congested});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.detector.heard(connection.peer(), connection.last_heard());
   if (now - entry.monitoring_renewed_at >= thresholds::kMonitoringRenewal) {

@@ -145,6 +145,8 @@ constexpr size_t kMaxConnecting = 4;
 constexpr Duration kRelayAfter = 2 * kReconnectAfterNoAnswer;
 // So is one whose machine has confirmed nothing for this long while TCP waits for it, however long the round trip is.
 constexpr Duration kRelayAfterSilence = 2 * kRelayAfter;
+// A relay that moves bulk at so many reviews in a row is slow. A burst on a free link may touch two.
+constexpr int kReviewsOfASlowRelay = 3;
 // A proven cut of large packets is believed for this long after its relay has closed, in which the next is called.
 constexpr Duration kCutMemory = 3s;
 // So many damaged records or handshakes, with no progress between them, make a cut. A link that damages one in ten does

@@ -25,7 +25,7 @@ Membership::Membership(const Setup& setup, Time now)
       on_contact_(setup.on_contact),
       is_restart_(setup.is_restart),
       started_at_(now),
-      grace_until_(now + setup.startup_timeout),
+      grace_until_(now + (is_restart_ && !timing_.large_network ? timing_.restart_grace : timing_.startup)),
       self_{setup.rank, 0},
       clock_(now, timing_.tick),
       peers_(timing_, view_, setup.rank),

@@ -99,6 +99,9 @@ struct Timing {
   Duration leave_period = heartbeat * 5;    // 1 s for which a process that leaves, or is excluded, repeats that
   Duration keep_warm = 10s;                 // between probes of an idle route, which some networks drop after 30 s
   Duration stragglers = 10s;                // for which start-up on a large network waits for its last observers
+  // 10 s for an observer to be first heard in a small job's restart. It must have its verdict before halyard_init times
+  // out, which names nobody.
+  Duration restart_grace = startup / 6;
 
   // A peer's silence. A pause of 1.5 s can look like 1.7 s, and a verdict must have crossed the job by 3 s.
 

@@ -501,7 +501,12 @@ bool WorldPlan::lay_blame(const Cause& cause, Record& next) const {
   const bool is_cut = cause.kind == Cause::Kind::kCut;
   // Ranks that do not hear each other cannot tell whose fault that is.
   const Member* newcomer = cause.kind <= Cause::Kind::kVerdict ? unproven_host() : nullptr;
-  const bool spares_host = is_cut && situation_.is_pinned(cause.host) && cause.other_host != kNoToken;
+  // The ranks evict either end. The one that was also at the cut before this is likelier to be at fault.
+  const auto blames_of = [&](Token host) { return next.member(host) ? next.member(host)->blames : 0; };
+  const bool other_is_likelier =
+      blames_of(cause.other_host) > blames_of(cause.host) && !situation_.is_pinned(cause.other_host);
+  const bool spares_host =
+      is_cut && cause.other_host != kNoToken && (situation_.is_pinned(cause.host) || other_is_likelier);
   const Token blamed = newcomer ? newcomer->token() : spares_host ? cause.other_host : cause.host;
   if (!next.member(blamed) || !(is_cut || newcomer || times_.watched == kNever)) return false;
   Member& culprit = next.members.at(blamed);
