@@ -18,7 +18,10 @@ def scenario():
     began = now()
     time.sleep(1)
     steps = len(job.lines("step "))
-    healthy = lambda: [launcher.poll() for m, launcher in job.launchers.items() if m != bad]
+
+    def healthy():
+        return [launcher.poll() for m, launcher in job.launchers.items() if m != bad]
+
     wait(lambda: len(job.lines("step ")) > steps + 20 or None not in healthy(), 100, 0.1)
     open("stop", "w").close()
     took = now() - began

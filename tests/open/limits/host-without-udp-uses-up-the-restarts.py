@@ -17,7 +17,10 @@ def scenario():
     os.kill(victim, signal.SIGKILL)
     job.expect("restarting")
     steps = len(job.lines("step "))
-    healthy = lambda: [launcher.poll() for m, launcher in job.launchers.items() if m != bad]
+
+    def healthy():
+        return [launcher.poll() for m, launcher in job.launchers.items() if m != bad]
+
     wait(lambda: len(job.lines("step ")) > steps + 10 or None not in healthy(), 150, 0.1)
     open("stop", "w").close()
     took = now() - began

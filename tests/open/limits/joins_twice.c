@@ -6,7 +6,7 @@
 int main(void) {
   int rank;
   setvbuf(stdout, 0, _IOLBF, 0);
-  if (!getenv("CONTROL") && (halyard_init(0) || halyard_finalize())) return 2;
+  if (!*getenv("CONTROL") && (halyard_init(0) || halyard_finalize())) return 2;
   printf("between %s %d\n", getenv("MACHINE"), getpid());
   while (atoi(getenv("MACHINE")) != 2 && access("go", F_OK)) usleep(10000);
   if (halyard_init(0)) return printf("told: %s\n", halyard_last_error()->message), 1;

@@ -18,9 +18,9 @@ using Rejoin = RankProcess::Rejoin;
 using record::Duties;
 using record::WorldReport;
 
-// A world whose first incarnations have all lost large packets here ends. By the third, one bad host has been set
-// aside.
-constexpr uint32_t kMostMtuMismatches = 3;
+// A world whose first incarnations have all lost large packets here ends. Once so many have ended for that alone, one
+// bad host has been set aside.
+constexpr uint32_t kMtuFailuresToSetAside = 2;
 
 std::string_view name_of(Milestone milestone) {
   constexpr std::array kNames{"interrupted", "restored", "stepping", "saved"};
@@ -392,6 +392,7 @@ void WorldPart::close(const Cause& cause, Time now) {
   if (run_->times.closed_at() != kNever) return;
   run_->times.note_closed(now);
   run_->cause = cause;
+  mtu_failures_ += run_->has_mtu_mismatch && cause.kind <= Cause::Kind::kCut && cause.kind != Cause::Kind::kHostLost;
   ranks_.cancel_starts();
   run_->fault_finder.on_closed(cause);
   run_->admission.page().closed = 1;
@@ -515,7 +516,7 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       if (std::exchange(run_->has_mtu_mismatch, true)) return;
       ++mtu_mismatches_;
       return run_->fault_finder.on_mtu_mismatch(
-          report.rank, mtu_mismatches_ >= kMostMtuMismatches && mtu_mismatches_ > run_->start.world.incarnation);
+          report.rank, mtu_failures_ >= kMtuFailuresToSetAside && mtu_mismatches_ > run_->start.world.incarnation);
     case Report::Kind::kAbort:
       run_->aborting.insert(rank);
       return;

@@ -136,6 +136,7 @@ class WorldPart final : LocalRanks::Listener {
   mesh::SharedBaseline baseline_;   // on its way from one run to the next
   std::unique_ptr<Run> run_;        // there is one whenever there is a process
   uint32_t mtu_mismatches_ = 0;     // incarnations that have had one here
+  uint32_t mtu_failures_ = 0;       // those of them that nothing else has ended
   bool keeps_seats_ = false;        // its task waits for room, and may well come back here
   std::optional<Duration> set_up_;  // how long the first rank here took to reach halyard_init
   std::optional<Notice> notice_;
