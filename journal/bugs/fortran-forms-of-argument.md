@@ -16,5 +16,7 @@ A program gains these fixes when it is compiled again.
 **Open.** An absent allocatable dummy that is passed on to one of assumed rank crashes in the caller's own code, before the module is reached: `known_bug.fortran.AbsentAllocatable`.
 Five dummies of assumed rank were tried with gfortran 12.2, without Halyard: `type(*)`, alone or with `target` or `contiguous`, `class(*)`, and `integer`. All crashed, for a pointer too.
 One of rank 1 did not. But it refuses the scalar that a grid of one axis may give, and `whole` has any rank.
+A generic of two forms was then tried: an optional one of rank 1, and a scalar that must be present. That takes every `lower_bounds` with no crash. It cannot serve `whole`, which is the one that ranks really leave out:
+only one form of a generic may have it optional, or they are ambiguous. gfortran 16.2 does not crash, so the forms were not added.
 
 A lead said that a put of a function's result that points to `cells%p` moves wrong values. It moved the right ones when tried again, though gfortran gave wrong ones to the program's own procedure.

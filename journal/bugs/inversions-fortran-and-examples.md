@@ -19,6 +19,6 @@ If a done task's shot is still missing, as after a change of the model, the task
 A task could not tell `--redo 2` from `--redo 0-3`, so the launcher now gives it `HALYARD_DONE_BEFORE`. Without that, the choice was to refuse every redo of two changed files, or to pass one that leaves the old image.
 Taking the dates out of the folder's name was rejected, since an interrupted survey of 0.3.0 would not have found its shots. A folder of 0.3.0 has no digests, so its survey must be redone whole.
 
-**Tests.** The scripts, `seismic.Pools` for the refusal, and `python.KilledAtEveryStep`. That kills an inversion on four ranks at each of its 34 places, with and without its shots' own checkpoints, and compares the bits.
+**Tests.** The scripts, `seismic.Pools` for the refusal, `python.KilledAtEveryStep` and `python.KilledAtEveryUnsavedStep`. Those kill an inversion on four ranks at each of its 34 places, with and without its shots' own checkpoints, and compare the bits.
 
 **Still unseen.** A finished loop's input that has a corrected copy elsewhere, if no input of the outer loop has moved with it. Only the `description` speaks for that.

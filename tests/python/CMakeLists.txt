@@ -32,7 +32,7 @@ python_program_tests(failing_test.py FinallyWithoutSource FinallyWithSource Exit
 halyard_known_bug(python.CaughtError SHOWS "it hangs" TRIGGER CaughtError CONTROL FinallyWithSource
                   ENV PYTHON=${HALYARD_PYTHON} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/failing_test.py)
 python_program_tests(clauses_test.py Clauses)
-python_program_tests(inversions_test.py KilledAtEveryStep OtherFunctions)
+python_program_tests(inversions_test.py KilledAtEveryStep KilledAtEveryUnsavedStep OtherFunctions)
 python_program_tests(shots_test.py Sums ChangedModel LostShot WrappedSteps InnerStart RefusedSums ShortShots InversionExample)
 python_program_tests(stalls_test.py PlantedStalls)
 python_program_tests(twins_test.py Twins)

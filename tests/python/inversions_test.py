@@ -64,7 +64,7 @@ if log:
 """
 
 
-class KilledAtEveryStep(Running):
+class Killing(Running):
     def killed(self, own: str) -> str:
         self.job(4, EVERY_STEP, OWN=own)
         right = self.log()
@@ -74,10 +74,14 @@ class KilledAtEveryStep(Running):
         self.assertIn("deaths 34", output)
         return output
 
+
+class KilledAtEveryStep(Killing):
     def test_with_the_checkpoints_of_its_shots(self) -> None:
         self.assertIn("resumed in a shot", self.killed("yes"))
 
-    def test_without_them(self) -> None:
+
+class KilledAtEveryUnsavedStep(Killing):
+    def test_without_the_checkpoints_of_its_shots(self) -> None:
         self.assertNotIn("resumed in a shot", self.killed("no"))
 
 
