@@ -167,6 +167,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A Devito operator with a Function on a side strip never resumed](devito-function-on-a-subdomain-never-resumes.md)
 - [A killed launcher ended a job that had restarts left](dying-launcher-looks-like-an-own-error.md)
 - [`--tasks 0100` ran 64 tasks](leading-zeros.md)
+- [An empty word was taken for 0, or for no option](empty-words.md)
 - [A second small rack lost the checkpoint](second-small-rack.md)
 - [A job that had grown died with its first rack](grown-job-and-its-first-rack.md)
 - [A shot's loop took another's checkpoint](loops-of-a-shot.md)

@@ -31,6 +31,13 @@ class Spellings(unittest.TestCase):
         for options in ["-n", "010"], ["-n", 2, "--tasks", "010", "--ranks-per-task", 1]:
             self.assertEqual(run("halyard", "run", *options, "echo", "ran").stdout.count("ran"), 10, options)
 
+    def test_an_empty_word_is_refused_unless_it_is_the_programs(self):
+        for words in (["drain", ""], ["checkpoint", "remove", "none", "--step", "", "--yes"], ["run", "-n", 1, "--resume-step", "", "true"],
+                      ["run", "-n", 1, "--checkpoint-dir", "", "true"]):
+            self.assertIn("its value is empty", run("halyard", *words).stderr, words)
+        for separator in [], ["--"]:
+            self.assertEqual(run("halyard", "run", "-n", 1, *separator, "printf", "[%s]\\n", "").stdout, "[]\n")
+
     def test_a_benchmark_takes_np_and_sizes_with_a_b(self):
         self.assertIn('"bytes":2048', run("halyard", "bench", "halo", "-np", 2, "--bytes", "2KB", "--steps", 2, "--json").stdout)
 

@@ -44,6 +44,14 @@ void read_integers_as_decimal(CLI::App& command) {
   for (CLI::App* each : command.get_subcommands(nullptr)) read_integers_as_decimal(*each);
 }
 
+// CLI11 would take an empty word, as from a shell variable that is not set, for 0 or for no option.
+void refuse_empty_words(CLI::App& command) {
+  const CLI::Validator has_text([](const std::string& text) { return text.empty() ? "its value is empty" : ""; }, "");
+  for (CLI::Option* option : command.get_options())
+    if (option->get_items_expected_max() > 0 && option->get_name() != "PROGRAM") option->check(has_text);
+  for (CLI::App* each : command.get_subcommands(nullptr)) refuse_empty_words(*each);
+}
+
 // A thread that cannot start gives EAGAIN. Reporting a lack of memory takes none.
 void report_failure(const std::exception& error) {
   const auto* of_system = dynamic_cast<const std::system_error*>(&error);
@@ -98,6 +106,7 @@ int main(int argc, char** argv) {
   halyard::add_info_command(app);
   halyard::add_help_commands(app);
   read_integers_as_decimal(app);
+  refuse_empty_words(app);
   halyard::respell_np(app, {argv, argv + argc});
 
   try {
