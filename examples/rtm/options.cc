@@ -90,6 +90,9 @@ Options read_options(int argc, char** argv, int ranks) {
   Options options;
   for (int index = 1; index < argc; ++index)
     options.command = XXH3_64bits_withSeed(argv[index], std::strlen(argv[index]), options.command);
+  // A redo leaves the survey before it behind, even if that is unfinished.
+  if (const char* redo = std::getenv("HALYARD_REDONE_AT"))
+    options.command = XXH3_64bits_withSeed(redo, std::strlen(redo), options.command);
   std::vector<std::string> crashes;
   CLI::App app("Makes an image of the earth from seismic shots, by reverse-time migration.", "halyard-rtm");
   app.footer("Example:\n  halyard run -n 4 --restarts 3 -- halyard-rtm --image migration.png");

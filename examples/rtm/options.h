@@ -33,7 +33,7 @@ struct Options {
   std::optional<int> task;
   std::optional<int> tasks;
   std::optional<std::vector<int>> done_before;  // for a task of --redo: those that will not run again
-  uint64_t command = 0;                         // a digest of the arguments
+  uint64_t command = 0;                         // a digest of the arguments, and of any --redo
   std::string shot_directory = "rtm-shots";
   bool stack_only = false;
 

@@ -16,6 +16,8 @@
 A survey's folder now notes, for each shot, a digest of all that its image is made from. A redone task links in the done shots that another folder has with the same digest, so the stack is whole again.
 If a done task's shot is still missing, as after a change of the model, the task fails and names the tasks to add to `--redo`.
 
+A redo also leaves behind a survey that is unfinished, as when the bad file had failed its task. A model found that refused at first: `rtm-redo-of-a-failed-shot-is-refused`.
+
 A task could not tell `--redo 2` from `--redo 0-3`, so the launcher now gives it `HALYARD_DONE_BEFORE`. Without that, the choice was to refuse every redo of two changed files, or to pass one that leaves the old image.
 Taking the dates out of the folder's name was rejected, since an interrupted survey of 0.3.0 would not have found its shots. A folder of 0.3.0 has no digests, so its survey must be redone whole.
 
