@@ -26,8 +26,20 @@ A restart compares nothing, since it runs the same program. So the record has th
 The walk enters only the program's own code: the function's package, and any that is not installed. In an inversion with Devito's acoustic solver, run from Devito's sources, it entered Devito too, and took 0.5 to 3.7 s for 45,000 names.
 So a package of over 100 modules counts as a library. That leaves 270 names and 2 ms.
 
-**What it cannot see.** The inside of a library's object, of which only a replacement shows. A file that the work rewrites between sums. An edited constant of the set-up. A mapped file is only sampled.
+**What it cannot see.** A library's object, but for its replacement and the arrays that it holds directly. A file or an environment variable that the work changes between sums. An edited constant of the set-up. A change of a few cells in large data.
 A job of one rank cannot tell a clock from a parameter, so it needs `HALYARD_SAME_WORK` if the work sets a clock that a shot reads.
 
-**Cost.** On two ranks an empty sum takes 0.39 to 0.52 ms, from 0.16 to 0.22. Arrays in reach that are not scratch are read twice for each sum, and once in a replay: 77 to 93 ms for 100 MB. Those are three runs of each in turn, on a busy machine.
-Sampling large arrays would bound that, but would accept a changed mute or mask by a guess.
+## What a tester broke
+
+A model tested the first version, c3870ddc. Each script is in [`tests/open`](../tests/open/README.md).
+
+| Script | How it showed | Fix |
+|---|---|---|
+| `band-that-marks-miss-replays-other-sums` | A band passed unseen in Devito's `src.data`, a SciPy matrix, a `deque`, a module that the shot imports, a new attribute, or a long dict of which the shot sets another entry | A library's object shows its arrays, and a dict of up to 256 entries has a name for each. A name that comes or goes counts, unless a shot has made it. |
+| `each-sum-reads-all-the-data-twice` | 5 to 8 s a sum beside 200,000 dicts, and seconds beside a large mapping, so that a step deadline ended the job | Large data is sampled |
+| `restart-repeats-a-shot-whose-marks-differ` | A shot that builds a function lazily began again at step 0 | A shot's loop is named by the identity that the record has for its sum. Only a sum that was never saved gets a new one. |
+
+Reading everything had been chosen so that no changed mask could pass by a guess. That was the wrong trade: it cost every job without bound, for a case that only a later job with other stages meets. A filter or a wavelet changes nearly every sample.
+An array of over 1 MiB now gives 16,384 cells, or 1,024 if it is a mapping, and a container 256 items.
+
+**Cost.** On two ranks an empty sum takes 0.28 to 0.44 ms, from 0.16 to 0.22. Beside an array of 100 MB it takes 0.8 to 2.1 ms, where reading all took 77 to 93. Beside 200,000 dicts it takes 6 to 14 ms. Those are three runs of each, on a busy machine.

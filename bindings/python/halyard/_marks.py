@@ -6,7 +6,8 @@ journal/knowing-a-sum-by-its-function.md has the reasons.
 """
 from __future__ import annotations
 
-from typing import Any, Callable, Dict, Optional, Tuple
+import hashlib
+from typing import Any, Callable, NamedTuple, NoReturn
 
 import numpy as np
 
@@ -14,9 +15,18 @@ from ._errors import Mismatch
 from ._group import world
 from ._reach import Reach, Value
 
-# By name: whether the work has changed it, and its digest unless the ranks differ in that, as in a block or a clock.
-Mark = Dict[str, Tuple[bool, Optional[int]]]
-Saved = Tuple[int, "list[Mark]", "set[str]"]  # the job, its marks, and the scratch
+
+class Mark(NamedTuple):
+    # By name: whether the work has changed it, and its digest unless the ranks differ in that, as in a block or a clock.
+    values: dict[str, tuple[bool, int | None]]
+    toggled: frozenset[str]  # the names that have come or gone since the sum before
+    identity: bytes  # of the function, for the names of the shots' own checkpoints
+
+
+class Saved(NamedTuple):
+    job: int
+    marks: list[Mark]
+    scratch: set[str]
 
 
 class Marks:
@@ -31,61 +41,70 @@ class Marks:
         self._before: dict[str, int | None] = {}  # those of the sum in hand
         self._telling: set[str] = set()  # the names whose values tell sums apart: those that are given, or ever changed
         self._present: dict[str, int | None] = {}
-        self._restored: Saved = 0, [], set()
+        self._restored = Saved(0, [], set())
         self._earlier: dict[str, int | None] = {}  # as the restored marks have them at the sum in hand
         self._job, self._is_same_work = 0, False
 
     def restore(self, saved: Saved) -> None:
-        self._restored, self._scratch = saved, set(saved[2])
-        self._telling = {name for mark in saved[1] for name, (is_changed, _) in mark.items() if is_changed}
+        self._restored, self._scratch = saved, set(saved.scratch)
+        self._telling = {name for mark in saved.marks for name, (is_changed, _) in mark.values.items() if is_changed}
 
     def begin(self, job: int, is_same_work: bool) -> None:
         self._job, self._is_same_work = job, is_same_work
 
     def saved(self) -> Saved:
-        return self._restored if len(self._marks) < len(self._restored[1]) else (self._job, self._marks, self._scratch)
+        return self._restored if len(self._marks) < len(self._restored.marks) else Saved(self._job, self._marks, self._scratch)
 
     def add(self, index: int, function: Callable[..., Any]) -> None:
         """Collective, as a sum begins. It raises Mismatch if an earlier job had another function there."""
         own = self._reach.of(function, self._scratch)
         first: dict[str, Value] = self._share(own)
+        toggled = frozenset(first.keys() ^ self._before.keys() if index > 0 else ())
         self._before = _digests(own, first)
         is_changed, differs = _any_rank([[mine not in (None, self._latest.get(name, mine)) for name, mine in self._before.items()],
                                          [mine != first[name].digest for name, mine in self._before.items()]])
         present = {name: None if is_unlike else value.digest for (name, value), is_unlike in zip(first.items(), differs)}
-        mark = {name: (changed, present[name]) for name, changed in zip(first, is_changed) if changed or name not in self._present}
+        values = {name: (changed, present[name]) for name, changed in zip(first, is_changed) if changed or name not in self._present}
         self._latest |= {name: value.digest for name, value in own.items()}
         self._present |= present
         self._telling |= {name for name, changed in zip(first, is_changed) if changed or first[name].is_given}
-        if index == len(self._marks):  # otherwise the program asks for it again
-            self._compare(index, mark)
-            self._marks.append(mark)
+        if index < len(self._marks):  # the program asks for it again
+            return
+        mark = Mark(values, toggled, hashlib.sha256(ascii([each for each in present.items() if each[0] in self._telling]).encode()).digest()[:8])
+        if index < len(self._restored.marks):
+            saved = self._restored.marks[index]
+            if self._restored.job != self._job:  # a restart runs the same program
+                self._compare(index, saved, mark)
+            mark = mark._replace(identity=saved.identity)
+        self._marks.append(mark)
 
     def note_scratch(self, function: Callable[..., Any]) -> None:
         """Collective, after the sum's last shots."""
-        now = _digests(self._reach.of(function, self._scratch), self._before)
+        own = self._reach.of(function, self._scratch)
+        now = _digests(own, self._before)
         (is_changed,) = _any_rank([[now[name] != before for name, before in self._before.items()]])
         self._scratch |= {name for name, changed in zip(self._before, is_changed) if changed}
+        self._scratch |= self._share(own.keys() - self._before.keys())
 
     def identity(self) -> bytes:
-        """Of the function of the sum in hand. It is the same at every rank."""
-        return ascii([(name, self._present[name]) for name in self._before if name in self._telling]).encode()
+        """Of the function of the sum in hand. Every rank has the same, and so has any start that has restored this sum."""
+        return self._marks[-1].identity
 
-    def _compare(self, index: int, mark: Mark) -> None:
-        job, marks, _ = self._restored
-        if job == self._job or index >= len(marks):  # a restart runs the same program
-            return
-        self._earlier |= {name: digest for name, (_, digest) in marks[index].items()}
-        for name in filter(self._earlier.__contains__, self._before):
-            was_changed, is_changed = (name in each and each[name][0] for each in (marks[index], mark))
+    def _compare(self, index: int, saved: Mark, mark: Mark) -> None:
+        def refuse(words: str) -> NoReturn:
+            raise Mismatch(f"sum {index} has another function than when the checkpoint was saved: {words}")
+
+        self._earlier |= {name: digest for name, (_, digest) in saved.values.items()}
+        names = [name for name in self._before if name in self._earlier]
+        for name in names:
+            was_changed, is_changed = (name in each.values and each.values[name][0] for each in (saved, mark))
             if was_changed != is_changed:
-                raise Mismatch(f"sum {index} has another function than when the checkpoint was saved: {name} "
-                               f"{'changed' if was_changed else 'did not change'} before it in that job. A later job must "
-                               "ask for the same sums first, so keep the number of those in each stage, or start afresh")
-            digests = {self._earlier[name], self._present[name]}
-            if len(digests) > 1 and None not in digests and name in self._telling and not self._is_same_work:
-                raise Mismatch(f"sum {index} has another function than when the checkpoint was saved: {name} differs. "
-                               "Start afresh, or if that does not change its result, run with HALYARD_SAME_WORK=on")
+                refuse(f"{name} {'changed' if was_changed else 'did not change'} before it in that job. A later job must "
+                       "ask for the same sums first, so keep the number of those in each stage, or start afresh")
+        unlike = [name for name in names if name in self._telling and len({self._earlier[name], self._present[name]} - {None}) > 1]
+        unlike += sorted((saved.toggled ^ mark.toggled) - self._scratch)
+        if unlike and not self._is_same_work:
+            refuse(f"{unlike[0]} differs. Start afresh, or if that does not change its result, run with HALYARD_SAME_WORK=on")
 
 
 def _digests(values: dict[str, Value], names: Any) -> dict[str, int | None]:

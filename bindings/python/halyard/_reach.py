@@ -6,25 +6,30 @@ import contextlib
 import enum
 import functools
 import inspect
+import itertools
 import marshal
+import math
+import mmap
 import os
 import pathlib
 import sys
 import sysconfig
 import weakref
 import zlib
-from types import CodeType, FunctionType, MethodType, ModuleType
+from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, Callable, Collection, Iterable, Mapping, NamedTuple
 
 import numpy as np
 
 _PLAIN = (type(None), bool, int, float, complex, str, bytes, range, slice, enum.Enum, pathlib.PurePath)
 _NUMBERS = {bool, int, float}
-_MOST_NAMED_ITEMS = 16  # the items of a longer container share its name
+# The rest is only sampled, or each sum would read all the data. journal/knowing-a-sum-by-its-function.md has the costs.
+_MOST_BYTES = 1 << 20  # of an array
+_SAMPLES, _SAMPLES_OF_A_FILE = 16384, 1024
+_MOST_ITEMS = 256  # of a container, unless they are numbers
+_MOST_SHORT_ITEMS = 16  # of one inside a longer one; and the items of a longer sequence share its name
 _MOST_DEPTH = 50
 _MOST_OWN_MODULES = 100
-_PIECE_ITEMS = 1 << 16
-_SAMPLES_OF_A_FILE = 1024
 _LIBRARIES = (os.path.dirname(__file__) + os.sep, sysconfig.get_path("stdlib") + os.sep)
 
 
@@ -42,6 +47,7 @@ class Reach:
         self._first_names: dict[int, tuple[str, Any]] = {}  # by identity; holding the object keeps that its own
         self._skipped: Collection[str] = ()
         self._package = ""
+        self._long_containers = 0  # around the value in hand
         self._opaque: dict[str, list[weakref.ref[Any]]] = {}  # libraries' objects, of which only a replacement shows
         self._replacements: collections.Counter[str] = collections.Counter()
 
@@ -67,7 +73,7 @@ class Reach:
         if depth > _MOST_DEPTH:
             return
         if isinstance(value, (np.ndarray, np.generic)):
-            return None if name in self._skipped else self._visit_array(name, value, is_given)
+            return None if name in self._skipped else self._visit_array(name, value, is_given, depth)
         if isinstance(value, _PLAIN):
             return self._note(name, hex(value) if type(value) is int else ascii(value), is_given)
         if isinstance(value, (FunctionType, type, ModuleType)):
@@ -78,16 +84,15 @@ class Reach:
         for inner_name, inner, is_inner_given in self._parts_of(name, value, is_given):
             self._visit(inner_name, inner, is_inner_given, depth + 1)
 
-    def _visit_array(self, name: str, value: Any, is_given: bool) -> None:
+    def _visit_array(self, name: str, value: Any, is_given: bool, depth: int) -> None:
         array = np.asarray(value)
         self._note(name, f"{array.dtype.str}{array.shape}", is_given)
-        if isinstance(value, np.memmap) and value.filename:  # it may be far larger than the memory
-            array = array.flat[::array.size // _SAMPLES_OF_A_FILE + 1]
-        if array.dtype.hasobject or array.nbytes == 0:
-            return
-        pieces: Any = [array] if array.flags.c_contiguous else np.nditer(array, ["external_loop", "buffered"], order="C", buffersize=_PIECE_ITEMS)
-        for piece in pieces:
-            self._note(name, np.ascontiguousarray(piece).reshape(-1).view(np.uint8).data, is_given)
+        if array.dtype == object:
+            self._visit(name, array.flat[::_stride(array.size, _MOST_ITEMS)].tolist(), is_given, depth + 1)
+        elif array.nbytes > 0 and not array.dtype.hasobject:
+            samples = array.size if array.nbytes <= _MOST_BYTES else _SAMPLES_OF_A_FILE if _is_mapped(value) else _SAMPLES
+            cells = array if samples >= array.size else array.flat[::_stride(array.size, samples)]
+            self._note(name, np.ascontiguousarray(cells).reshape(-1).view(np.uint8).data, is_given)
 
     def _parts_of(self, name: str, value: Any, is_given: bool) -> Iterable[tuple[str, Any, bool]]:
         if isinstance(value, functools.partial):
@@ -99,18 +104,29 @@ class Reach:
         if isinstance(value, FunctionType):
             return self._parts_of_function(name, value, is_given)
         if isinstance(value, (set, frozenset)):
-            return [(name, ascii(sorted(ascii(each) for each in value if isinstance(each, _PLAIN))), is_given)]
-        if isinstance(value, (list, tuple)) and _NUMBERS.issuperset(map(type, value)):
-            return [(name, marshal.dumps(list(value), 2), is_given)]
-        if isinstance(value, (list, tuple, dict)):
-            items = list(value.items() if isinstance(value, dict) else enumerate(value))
-            if len(items) > _MOST_NAMED_ITEMS or not all(isinstance(key, (str, int)) for key, _ in items):
-                return [(name, part, is_given) for item in items for part in item]
-            return [(name, len(items), is_given), *((f"{name}[{key!r}]", each, is_given) for key, each in items)]
+            items = value if len(value) <= _SAMPLES else [len(value)]  # its order differs from one process to the next
+            return [(name, ascii(sorted(ascii(each) for each in items if isinstance(each, _PLAIN))), is_given)]
+        if isinstance(value, (list, tuple, dict, collections.deque)):
+            return self._items_of(name, value, is_given)
         kind = type(value)
         if kind.__weakrefoffset__ and not isinstance(value, (type, ModuleType)) and not self._is_own(kind.__module__):
             self._opaque.setdefault(name, []).append(weakref.ref(value))
         return [(name, kind.__qualname__, is_given), *((f"{name}.{key}", each, False) for key, each in self._attributes_of(value))]
+
+    def _items_of(self, name: str, container: Any, is_given: bool) -> Iterable[tuple[str, Any, bool]]:
+        yield name, len(container), is_given
+        is_dict = isinstance(container, dict)
+        if not is_dict and _NUMBERS.issuperset(map(type, numbers := _sample(container, _SAMPLES))):
+            yield name, marshal.dumps(numbers, 2), is_given
+            return
+        most = _MOST_ITEMS if self._long_containers == 0 else _MOST_SHORT_ITEMS
+        items = _sample(container.items(), most) if is_dict else list(enumerate(_sample(container, most)))
+        is_short = len(container) <= _MOST_SHORT_ITEMS
+        is_named = (is_short or is_dict and len(container) <= most) and all(isinstance(key, (str, int)) for key, _ in items)
+        self._long_containers += not is_short
+        for key, item in items:
+            yield from [(f"{name}[{key!r}]", item, is_given)] if is_named else [(name, key, is_given), (name, item, is_given)]
+        self._long_containers -= not is_short
 
     def _parts_of_function(self, name: str, function: FunctionType, is_given: bool) -> Iterable[tuple[str, Any, bool]]:
         if "__wrapped__" in vars(function):
@@ -128,6 +144,9 @@ class Reach:
                 continue
         for variable in sorted(names & function.__globals__.keys()):
             yield variable, function.__globals__[variable], False
+        for module in sorted((names & sys.modules.keys()) - function.__globals__.keys()):  # which it may import itself
+            if self._is_own(module):
+                yield module, sys.modules[module], False
 
     def _attributes_of(self, value: Any) -> Iterable[tuple[str, Any]]:
         kind = value if isinstance(value, type) else type(value)
@@ -137,7 +156,10 @@ class Reach:
         for base in reversed(kind.__mro__):
             found |= self._mentioned_in(vars(base)) if self._is_own(base.__module__) else {}
         with contextlib.suppress(AttributeError):
-            found |= {} if kind is value else self._mentioned_in(object.__getattribute__(value, "__dict__"))
+            own = {} if kind is value else dict(object.__getattribute__(value, "__dict__"))
+            found |= self._mentioned_in(own)
+            if not self._is_own(kind.__module__) and not isinstance(value, (ModuleType, SimpleNamespace)):  # code that is not entered reads these
+                found |= {key: each for key, each in own.items() if isinstance(each, np.ndarray)}
         return [(key, _unwrapped(each, value)) for key, each in sorted(found.items())]
 
     def _mentioned_in(self, attributes: Mapping[str, Any]) -> dict[str, Any]:
@@ -155,6 +177,22 @@ def _is_library(package: str) -> bool:
     modules = [module for name, module in list(sys.modules.items()) if name.partition(".")[0] == package]
     paths = [path for module in modules if isinstance(path := getattr(module, "__dict__", {}).get("__file__"), str)]
     return not paths or paths[0].startswith(_LIBRARIES) or "-packages/" in paths[0] or len(modules) > _MOST_OWN_MODULES
+
+
+def _stride(count: int, samples: int) -> int:
+    """It shares no factor with the count, so that it does not keep to one column."""
+    return next(each for each in itertools.count(max(-(-count // samples), 1)) if math.gcd(each, count) == 1)
+
+
+def _sample(items: Any, most: int) -> list[Any]:
+    stride = _stride(len(items), most)
+    return list(items[::stride] if type(items) in (list, tuple) else itertools.islice(items, 0, None, stride))
+
+
+def _is_mapped(array: Any) -> bool:
+    while isinstance(array, (np.ndarray, memoryview)):
+        array = array.obj if isinstance(array, memoryview) else array.base
+    return isinstance(array, mmap.mmap)
 
 
 def _unwrapped(attribute: Any, owner: Any) -> Any:
