@@ -10,6 +10,8 @@
 | `range-refuses-a-drain` | The same job refused a drain, though a notice shrank it. | Only the present shape was laid out. | A shape in the range counts as room. If the drain's save then shows an obstacle, the drain fails. |
 | `one-lost-host-shrinks-a-job-to-its-minimum` | Five hosts of 17 ranks lost one, and shrank to two. | The range avoided every number of ranks with a large prime factor. | It looks only at the factors of the number of hosts. |
 
+Shrinking with no room for guests leaves no way back. So a drained host stays until the smaller shape has stepped, and after a loss a shape that fails is followed by the next smaller one. `resize.RangesWithNoGuests` tests both.
+
 A job that has never saved has nothing to lose by an exit with 0, so on trial that still counts as its end. Otherwise a program with no loop could never succeed after shrinking.
 
 **Cost.** None was measured. A job on two hosts still has no relay thread.

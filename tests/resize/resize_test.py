@@ -149,6 +149,27 @@ class Ranges(ResizeTest):
         self.assertEqual(job.launchers[0].out.count("restarting"), 2, job)
 
 
+class RangesWithNoGuests(ResizeTest):
+    def refuse_three_hosts(self) -> Climb:
+        job = self.climb("refuses=3:crash", "cells=24", options=["--min-hosts", 2, "--max-guests", 0], hosts=4, ranks=4)
+        job.await_steps(4, 60)
+        return job
+
+    def test_a_drained_host_stays_until_a_smaller_shape_has_worked(self) -> None:
+        job = self.refuse_three_hosts()
+        self.assertEqual(job.drain(1).returncode, 0, job)
+        self.assertIn("goes back to 4 ranks", job.launchers[0].out)
+        job.await_steps(2)
+        job.end(2)
+        self.assert_no_step_repeated(job)
+
+    def test_after_a_loss_the_next_smaller_shape_is_tried(self) -> None:
+        job = self.refuse_three_hosts()
+        job.power_off(1)
+        job.await_steps(2)
+        job.end(2)
+
+
 class Obstacles(ResizeTest):
     def test_the_first_save_tells_and_the_job_keeps_its_shape(self) -> None:
         for kind, words in (("unmarked", "'own' is neither"), ("functions", "saved by functions"), ("group", "not the whole job"),

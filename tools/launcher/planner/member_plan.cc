@@ -118,6 +118,7 @@ bool is_needed(const Situation& situation, Token host) {
   if (const Observation* seen = situation.survey.of(host);
       seen && seen->report.store.searching && !seen->report.store.is_stalled)
     return true;
+  if (record.member(host)->leaving == Member::Leaving::kDrain && trial_needs_drained_hosts(situation)) return true;
   return has_ranks(situation, host) || checkpoints_need(situation, host) || input_needs(record, host);
 }
 

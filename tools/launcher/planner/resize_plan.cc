@@ -102,13 +102,17 @@ std::optional<Shape> shape_in_range(const Situation& situation) {
   const HostRange& range = record.resizing.range;
   if (range.most == 0) return std::nullopt;
   const HostIndex usable = std::clamp(count_usable_hosts(situation), range.least, range.most);
-  if (usable == record.hosts) return std::nullopt;
+  const auto has_failed = [&](HostIndex hosts) { return std::ranges::count(record.resizing.failed, hosts) > 0; };
+  // Guests are better than fewer hosts, if there is room for them.
+  const auto is_passed_over = [&](HostIndex hosts) {
+    if (has_failed(hosts)) return has_failed(record.hosts) || !lay_out(situation);
+    return hosts != record.hosts && !cuts_well(hosts, range.ranks_each);
+  };
   HostIndex hosts = usable;
-  while (hosts > range.least && hosts != record.hosts && !cuts_well(hosts, range.ranks_each)) --hosts;
+  while (hosts > range.least && is_passed_over(hosts)) --hosts;
   const bool gains_little =
       hosts >= record.hosts && (hosts - record.hosts) * kHostsPerSpareWorthAMove < record.hosts && hosts != range.most;
-  if (hosts == record.hosts || gains_little || std::ranges::count(record.resizing.failed, hosts) > 0)
-    return std::nullopt;
+  if (hosts == record.hosts || gains_little || has_failed(hosts)) return std::nullopt;
   std::vector<Rank> counts(hosts, range.ranks_each);
   const std::optional<std::vector<Token>> holders = holders_for(situation, Shape::of(counts));
   if (!holders) return std::nullopt;
@@ -238,6 +242,20 @@ std::optional<WayBack> way_back(const Situation& situation) {
   return WayBack{shape, trial ? trial->former_range : record.resizing.first_range, std::move(*holders)};
 }
 
+// A drain must not end the job, so it fails if the shape that it has brought does.
+std::optional<WayBack> way_back_with_drained_hosts(const Situation& situation) {
+  Record record = situation.record;
+  for (auto& [host, member] : record.members)
+    if (member.leaving == Member::Leaving::kDrain) member.leaving = Member::Leaving::kNo;
+  return way_back({record, situation.survey, situation.periods});
+}
+
+// With no way back, a range may have a way on.
+void pass_over_failed_shape(const Situation& situation, Record& next) {
+  next.resizing.failed.push_back(next.hosts);
+  if (!shape_in_range({next, situation.survey, situation.periods})) next.resizing.failed.pop_back();
+}
+
 // The checkpoint that needs it keeps the job from any other shape, so there is no trial.
 bool take_needed_shape(const Situation& situation, Record& next) {
   const Record& record = situation.record;
@@ -307,6 +325,12 @@ bool may_shrink(const Situation& situation) {
   return obstacle_to_resizing(situation).empty() && shape_in_range(situation).has_value();
 }
 
+bool trial_needs_drained_hosts(const Situation& situation) {
+  const Record& record = situation.record;
+  return is_starting_a_trial(record) && record.recut.has_saved && !way_back(situation) &&
+         way_back_with_drained_hosts(situation);
+}
+
 Cause account_on_trial(const Situation& situation, Cause account) {
   const Record& record = situation.record;
   if (!record.trial()) return account;
@@ -338,8 +362,13 @@ bool go_back_if_failed(const Situation& situation, const Cause& cause, bool is_l
   const bool gives_up =
       trial ? is_last || (is_suspect && (cause.is_programs_error() || trial->failures + 1 >= kFailuresThatEndATrial))
             : is_last && is_suspect && !has_lost_checkpoint(record, situation.survey, 0);
-  const std::optional<WayBack> back = gives_up ? way_back(situation) : std::nullopt;
+  if (!gives_up) return false;
+  std::optional<WayBack> back = way_back(situation);
+  if (!back && trial) back = way_back_with_drained_hosts(situation);
+  if (!back && trial && is_suspect) pass_over_failed_shape(situation, next);
   if (!back) return false;
+  for (const Token host : back->holders)
+    if (host != kNoToken) next.members.at(host).leaving = Member::Leaving::kNo;
   Resizing& resizing = next.resizing;
   if (trial)
     resizing.answer(trial->request, fmt::format("with {}, {}; so the job has gone back to {}", record.shape.text(),

@@ -16,6 +16,8 @@ Entry plan_resizing(const Situation& situation);
 std::optional<Cause> reason_to_resize(const Situation& situation);
 // Whether the job's range has a shape for the hosts that stay.
 bool may_shrink(const Situation& situation);
+// Until a smaller shape has stepped, if there would be no way back without them.
+bool trial_needs_drained_hosts(const Situation& situation);
 // The account of an incarnation, as it counts while a new shape is on trial. A program may refuse a size by any
 // means, even by exiting with 0, and that must not end the job.
 Cause account_on_trial(const Situation& situation, Cause account);
