@@ -80,7 +80,6 @@ These can hang or end a job, or cost time:
 - [Devito's finished shots fill the local disk](devito-shots-fill-the-disk.md)
 - [`SIGUSR1` killed a rank's wrapper, and now misses one that traps `EXIT`](sigusr1-kills-a-wrapper.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
-- [Under Open MPI 5's `mpirun`, MPI cannot start after Halyard](pmix-greetings-and-libraries.md)
 - [What a PE becomes by `exec` cannot join a job, and its error is a crash](shmem-leaving-the-job.md)
 - [MPICH 4's abort of a lone rank before `halyard_init` restarts the job](lone-mpich-abort.md)
 - [Two needless refusals: a second `Shots`, and a recut of entries in another order](needless-refusals.md)
@@ -120,6 +119,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 ## Fixed
 
 - [What a program puts around a declared file lost bytes, or stopped its restart](what-lies-around-a-declared-file.md)
+- [A wrong greeting crashed the PMIx server, and a wrong libpmix broke MPI](pmix-greetings-and-libraries.md)
 - [Choices, former inputs, skipped saves and shots went wrong at their edges](checkpoint-rules-at-their-edges.md)
 - [`--resume-step` for a task is forgotten if the survey is stopped before that task's turn](resume-step-of-a-waiting-task-is-forgotten.md)
 - [`upgrade` of format 2 drops the command, so a job resumes another command's work](upgrade-gives-a-job-another-commands-work.md)

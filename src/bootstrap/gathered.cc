@@ -99,6 +99,7 @@ class Gathered final : public Bootstrap {
     Endpoint told = mine;
     told.addresses = advertised_;
     const std::vector<Endpoint> all = gather(told, deadline);
+    allgather_->end_gathers(deadline);
     secret_file_ = {};
     for (size_t rank = 0; rank < all.size(); ++rank) {
       const HostIndex host = endpoints_[rank].host;

@@ -10,6 +10,8 @@
 #include <cstring>
 #include <fstream>
 #include <future>
+#include <mutex>
+#include <utility>
 
 #include "base/proc.h"
 #include "base/start_up.h"
@@ -47,13 +49,13 @@ void* load_pmix() {
 class Pmix final : public Allgather {
  public:
   Pmix() : library_(load_pmix()) {
-    check(HALYARD_PMIX(PMIx_Init)(&self_, nullptr, 0), "connect");
+    check(connect(), "connect");
     const Value size = get(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE);
     size_ = static_cast<Rank>(size->data.uint32);
   }
 
   ~Pmix() override {
-    if (getpid() == owner_) HALYARD_PMIX(PMIx_Finalize)(nullptr, 0);
+    if (getpid() == owner_ && is_connected_) HALYARD_PMIX(PMIx_Finalize)(nullptr, 0);
   }
 
   Rank rank() const override { return static_cast<Rank>(self_.rank); }
@@ -65,6 +67,7 @@ class Pmix final : public Allgather {
   }
 
   void gather(ByteView mine, ByteSpan all, Time deadline) override {
+    check(connect(), "connect");
     const std::string key = fmt::format("halyard.{}", round_++);
     pmix_value_t value{.type = PMIX_BYTE_OBJECT};
     value.data.bo = {const_cast<char*>(reinterpret_cast<const char*>(mine.data())), mine.size()};
@@ -79,7 +82,17 @@ class Pmix final : public Allgather {
     }
   }
 
-  void abort(int exit_status) override { HALYARD_PMIX(PMIx_Abort)(exit_status, "halyard_abort", nullptr, 0); }
+  // Open MPI 5 learns its own name only if it is the one that connects. Its launcher takes a process back any time.
+  void end_gathers(Time deadline) override {
+    if (!std::getenv("PRTE_LAUNCHED")) return;
+    fence(deadline);  // so nobody still asks for this rank's values
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(is_connected_, false)) check(HALYARD_PMIX(PMIx_Finalize)(nullptr, 0), "disconnect");
+  }
+
+  void abort(int exit_status) override {
+    if (connect() == PMIX_SUCCESS) HALYARD_PMIX(PMIx_Abort)(exit_status, "halyard_abort", nullptr, 0);
+  }
 
  private:
   struct FreeValue {
@@ -89,6 +102,13 @@ class Pmix final : public Allgather {
     }
   };
   using Value = std::unique_ptr<pmix_value_t, FreeValue>;
+
+  pmix_status_t connect() {
+    const std::lock_guard lock(mutex_);
+    const pmix_status_t status = is_connected_ ? PMIX_SUCCESS : HALYARD_PMIX(PMIx_Init)(&self_, nullptr, 0);
+    is_connected_ = status == PMIX_SUCCESS;
+    return status;
+  }
 
   void* find(const char* name) const {
     void* function = dlsym(library_, name);
@@ -129,6 +149,8 @@ class Pmix final : public Allgather {
 
   pid_t owner_ = getpid();  // a forked child must not finalize its parent's session
   void* library_;
+  std::mutex mutex_;
+  bool is_connected_ = false;
   pmix_proc_t self_{};
   Rank size_ = 0;
   unsigned round_ = 0;

@@ -23,13 +23,15 @@ class Allgather {
   virtual uint32_t application(Time /*deadline*/) { return 0; }
   // `all` has room for every rank's `mine`, in order.
   virtual void gather(ByteView mine, ByteSpan all, Time deadline) = 0;
+  // Collective, after a job's last gather.
+  virtual void end_gathers(Time /*deadline*/) {}
   virtual void abort(int /*exit_status*/) {}
 };
 
 std::unique_ptr<Bootstrap> open_gathered(const Settings& settings, std::shared_ptr<Allgather> allgather);
 
 // A launcher lets a process finalize its session once, and an MPI library here may need it after Halyard has finalized.
-// So each of these is one session that lasts until the process exits.
+// So each of these is one session that lasts until the process exits. But see Pmix::end_gathers.
 std::shared_ptr<Allgather> pmi_session(Time deadline);
 std::shared_ptr<Allgather> pmix_session();
 

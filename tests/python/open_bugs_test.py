@@ -93,7 +93,7 @@ class HalyardBeforeOpenMpi5(WithFolder):
         output = self.output_of("sh", "-c", '"$@" 2>&1; true', "sh", *command, **PACKAGE, **SHARED_MEMORY_ONLY, TMPDIR=str(self.folder))
         self.assertEqual(output.count("started"), 2, output)
 
-    def control(self) -> None:
+    def test_so_they_do_in_the_other_order(self) -> None:
         self.test_both_start("from mpi4py import MPI; halyard.init()")
 
 
