@@ -128,8 +128,8 @@ HALYARD_API halyard_status halyard_checkpoint_add_input(halyard_checkpoint check
  * must cover them all. docs/fields.md is the guide.
  *
  * On other blocks, a ghost cell gets the value of the cell that it stands for, or beyond the grid's end what was saved
- * there. But if the saved ones inside the grid all had one value, and the cells next to a cut had not, they get that
- * value. Only halyard_checkpoint_mark_alike can be added to a program after its checkpoint was saved.
+ * there. But if the saved ones on some side of the blocks all had one value, and the cells across the cuts had not,
+ * those get that value. Only halyard_checkpoint_mark_alike can be added to a program after its checkpoint was saved.
  *
  * The first is for an array that is laid out as the grid's field, such as another time level. */
 HALYARD_API halyard_status halyard_checkpoint_mark_field(halyard_checkpoint checkpoint, const char* name,

@@ -9,7 +9,10 @@
 **Fix.** The readers look at the saved ghost cells inside the grid, and at the cells next to each cut. If the former all have one value and the latter do not, the ghost cells were no copies at the save.
 So the program either leaves them alone or fills them before it reads them, and they get that value. Only the innermost layer counts as evidence, since a program that exchanges every second step has stale outer layers.
 
-**What is left.** A checkpoint of one rank has no ghost cell inside the grid, and in one whose cuts lie in a region of zeros, copies and unused cells look alike. Those get their owners' values, as the header has always said.
+**A wrong guess.** At first the evidence of all axes was pooled. A model tester showed, in `recut-zeroes-ghost-cells-of-one-axis`, a staggered velocity that keeps true copies below its block in x only. Saved with cuts in y and resumed with cuts in x too,
+it lost them, and a right program became wrong. Each side of each axis now has its own evidence.
+
+**What is left.** A checkpoint says nothing of an axis that it has not cut, so one of one rank says nothing at all, and in one whose cuts lie in a region of zeros, copies and unused cells look alike. Those get their owners' values, as the header has always said.
 No rule on the saved bytes can be right there: a program that adds up the array, and one that computes a coefficient over the whole array and reads its neighbours in the next step, save the same bytes and need different ghost cells.
 
 | Option for that case | Why not |
@@ -22,4 +25,4 @@ A program can say it, by marking the array with a field that has the same extent
 
 **Tests.** `resize-fills-unused-ghost-cells`, `Recut.GhostCellsThatStoodForNothingKeepTheirOneValue` and the random programs of `OtherProgram`. `growing-from-one-rank-fills-unused-ghost-cells` is expected to fail.
 
-**Cost.** One more small round in a recut. The look ends at the first two ghost cells that differ, and otherwise reads each block's surface.
+**Cost.** One more small round in a recut. The look at a side ends at the first two ghost cells that differ, and otherwise reads each block's surface.

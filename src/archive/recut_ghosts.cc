@@ -13,44 +13,46 @@ bool has_ghosts(const Piece& piece) {
          piece.section->shape.block_and_ghosts() != piece.section->shape.block();
 }
 
-enum class Zone : uint8_t { kGhosts, kEdges };
+CellBox cells_in_grid(const FieldShape& shape) { return shape.block_and_ghosts().overlap({{}, shape.grid_cells}); }
 
-// The block without the layers that its neighbours have as their innermost ghost cells.
-CellBox core_of(const FieldShape& shape) {
-  CellBox core = shape.block();
-  for (int axis = 0; axis < kAxes; ++axis) {
-    core.high[axis] -= core.high[axis] < shape.grid_cells[axis] && shape.ghost[axis][0] > 0;
-    core.low[axis] += core.low[axis] > 0 && shape.ghost[axis][1] > 0;
-  }
-  return core;
+// A side is twice its axis, and one more for the high one.
+CellBox ghosts_on(int side, const FieldShape& shape) {
+  const int axis = side / 2;
+  CellBox box = cells_in_grid(shape);
+  if (side % 2 == 0)
+    box.high[axis] = shape.block().low[axis];
+  else
+    box.low[axis] = shape.block().high[axis];
+  return box;
 }
 
-// Visits the ghost cells inside the grid and the edges, in the order of the array, until `visit` returns false.
-void for_each_run(const FieldShape& shape, FunctionRef<bool(Zone, size_t offset, size_t bytes)> visit) {
+// The layer of this block that lies on that side of its neighbour.
+CellBox edge_for(int side, const FieldShape& shape) {
+  const int axis = side / 2;
+  CellBox box = shape.block();
+  if (side % 2 == 0)
+    box.low[axis] = box.high[axis] - (box.high[axis] < shape.grid_cells[axis]);
+  else
+    box.high[axis] = box.low[axis] + (box.low[axis] > 0);
+  return box;
+}
+
+// Gives a cell of each row of the box, in the order of the array, until `visit` returns false.
+void for_each_row(const FieldShape& shape, const CellBox& box, FunctionRef<bool(const Cells&)> visit) {
   const auto [inner, middle, outer] = shape.axes;
-  const CellBox all = shape.block_and_ghosts().overlap({{}, shape.grid_cells});
-  const CellBox block = shape.block(), core = core_of(shape);
-  const PlacedLayout layout = shape.layout();
-  const int64_t cell_bytes = shape.cell_bytes();
-  Cells at = all.low;
-  const auto run = [&, axis = inner](Zone zone, int64_t low, int64_t high) {
-    at[axis] = low;
-    return low >= high || visit(zone, layout.from(at).offset, (high - low) * cell_bytes);
-  };
-  const auto crosses = [&](const CellBox& box) {
-    const auto is_within = [&](int axis) { return box.low[axis] <= at[axis] && at[axis] < box.high[axis]; };
-    return is_within(shape.axes[1]) && is_within(shape.axes[2]);
-  };
-  const auto visit_row = [&, axis = inner] {
-    if (!crosses(block)) return run(Zone::kGhosts, all.low[axis], all.high[axis]);
-    const auto [low, high] =
-        crosses(core) ? std::pair(core.low[axis], core.high[axis]) : std::pair(block.high[axis], block.high[axis]);
-    return run(Zone::kGhosts, all.low[axis], block.low[axis]) && run(Zone::kEdges, block.low[axis], low) &&
-           run(Zone::kEdges, high, block.high[axis]) && run(Zone::kGhosts, block.high[axis], all.high[axis]);
-  };
-  for (at[outer] = all.low[outer]; at[outer] < all.high[outer]; ++at[outer])
-    for (at[middle] = all.low[middle]; at[middle] < all.high[middle]; ++at[middle])
-      if (!visit_row()) return;
+  Cells at = box.low;
+  for (; box.count() > 0 && at[outer] < box.high[outer]; ++at[outer])
+    for (at[middle] = box.low[middle]; at[middle] < box.high[middle]; ++at[middle])
+      if (!visit(at)) return;
+}
+
+// The offset and the number of the bytes that the row has in the box.
+std::pair<size_t, size_t> part_of_row(const FieldShape& shape, const PlacedLayout& layout, Cells at,
+                                      const CellBox& box) {
+  at[shape.axes[0]] = box.low[shape.axes[0]];
+  for (int axis = 0; axis < kAxes; ++axis)
+    if (at[axis] < box.low[axis] || at[axis] >= box.high[axis]) return {};
+  return {layout.from(at).offset, box.length(shape.axes[0]) * shape.cell_bytes()};
 }
 
 }  // namespace
@@ -61,17 +63,38 @@ void GhostSurvey::Values::add(ByteView cells, size_t cell_bytes) {
               std::memcmp(cells.data(), cells.data() + cell_bytes, cells.size() - cell_bytes) != 0;
 }
 
+bool GhostSurvey::Side::is_unused() const {
+  return !ghosts.first.empty() && !ghosts.are_mixed && !edges.first.empty() &&
+         (edges.are_mixed || edges.first != ghosts.first);
+}
+
+// It makes one pass, since only a window of a file is in memory.
 void GhostSurvey::look(size_t index, SavedPiece saved) {
-  if (!has_ghosts(saved.piece) || saved.piece.section.value().kind == Section::Kind::kOtherGroupsField) return;
-  const FieldShape& shape = saved.piece.section.value().shape;
+  const std::optional<Section>& section = saved.piece.section;
+  if (!section || !has_ghosts(saved.piece) || section->kind == Section::Kind::kOtherGroupsField) return;
+  const FieldShape& shape = section->shape;
+  struct Wanted {
+    CellBox box;
+    Values* values;
+    const Side* side;
+  };
+  std::vector<Wanted> wanted;
+  for (int number = 0; Side & side : seen_.at(index)) {
+    wanted.push_back({ghosts_on(number, shape), &side.ghosts, &side});
+    wanted.push_back({edge_for(number++, shape), &side.edges, &side});
+  }
+  std::erase_if(wanted, [](const Wanted& each) { return each.box.count() == 0; });
+  const PlacedLayout layout = shape.layout();
   const auto cell_bytes = static_cast<size_t>(shape.cell_bytes());
   const size_t most_bytes = std::max<size_t>(SavedState::kWindowBytes / cell_bytes, 1) * cell_bytes;
-  Seen& seen = seen_.at(index);
-  for_each_run(shape, [&](Zone zone, size_t offset, size_t bytes) {
-    Values& values = zone == Zone::kGhosts ? seen.ghosts : seen.edges;
-    for (size_t at = 0; at < bytes && !values.are_mixed; at += most_bytes)
-      values.add(saved.at(offset + at, std::min(most_bytes, bytes - at)), cell_bytes);
-    return !seen.ghosts.are_mixed;
+  for_each_row(shape, cells_in_grid(shape), [&](const Cells& row) {
+    for (const Wanted& each : wanted) {
+      const auto [offset, bytes] = part_of_row(shape, layout, row, each.box);
+      for (size_t at = 0; at < bytes; at += most_bytes)
+        each.values->add(saved.at(offset + at, std::min(most_bytes, bytes - at)), cell_bytes);
+    }
+    std::erase_if(wanted, [](const Wanted& each) { return each.values->are_mixed || each.side->ghosts.are_mixed; });
+    return !wanted.empty();
   });
 }
 
@@ -80,13 +103,14 @@ Bytes GhostSurvey::encode() const {
   Bytes bytes;
   for (size_t index = 0; index < pieces_.size(); ++index) {
     if (!has_ghosts(pieces_[index])) continue;
-    for (const Values* values : {&seen_[index].ghosts, &seen_[index].edges}) {
-      using enum Variety;
-      bytes.push_back(static_cast<std::byte>(values->are_mixed ? kMixed : values->first.empty() ? kNone : kOne));
-      const size_t start = bytes.size();
-      bytes.resize(start + pieces_[index].section.value().shape.cell_bytes());
-      copy_bytes(values->first, ByteSpan(bytes).subspan(start));
-    }
+    for (const Side& side : seen_[index])
+      for (const Values* values : {&side.ghosts, &side.edges}) {
+        using enum Variety;
+        bytes.push_back(static_cast<std::byte>(values->are_mixed ? kMixed : values->first.empty() ? kNone : kOne));
+        const size_t start = bytes.size();
+        bytes.resize(start + pieces_[index].section.value().shape.cell_bytes());
+        copy_bytes(values->first, ByteSpan(bytes).subspan(start));
+      }
   }
   return bytes;
 }
@@ -95,12 +119,13 @@ void GhostSurvey::merge(ByteView encoded) {
   for (size_t index = 0; index < pieces_.size(); ++index) {
     if (!has_ghosts(pieces_[index])) continue;
     const auto cell_bytes = static_cast<size_t>(pieces_[index].section.value().shape.cell_bytes());
-    for (Values* values : {&seen_[index].ghosts, &seen_[index].edges}) {
-      const auto variety = static_cast<Variety>(encoded[0]);
-      if (variety != Variety::kNone) values->add(encoded.subspan(1, cell_bytes), cell_bytes);
-      values->are_mixed |= variety == Variety::kMixed;
-      encoded = encoded.subspan(1 + cell_bytes);
-    }
+    for (Side& side : seen_[index])
+      for (Values* values : {&side.ghosts, &side.edges}) {
+        const auto variety = static_cast<Variety>(encoded[0]);
+        if (variety != Variety::kNone) values->add(encoded.subspan(1, cell_bytes), cell_bytes);
+        values->are_mixed |= variety == Variety::kMixed;
+        encoded = encoded.subspan(1 + cell_bytes);
+      }
   }
 }
 
@@ -117,15 +142,20 @@ void GhostSurvey::share(Rounds& rounds) {
 }
 
 void GhostSurvey::fill_unused(ByteSpan state) const {
-  for (size_t index = 0; index < pieces_.size(); ++index) {
-    const Values &ghosts = seen_[index].ghosts, &edges = seen_[index].edges;
-    if (ghosts.first.empty() || ghosts.are_mixed || (!edges.are_mixed && edges.first == ghosts.first)) continue;
-    for_each_run(pieces_[index].section.value().shape, [&](Zone zone, size_t offset, size_t bytes) {
-      for (size_t at = offset; zone == Zone::kGhosts && at < offset + bytes; at += ghosts.first.size())
-        copy_bytes(ghosts.first, state.subspan(pieces_[index].offset + at));
-      return true;
-    });
-  }
+  for (size_t index = 0; index < pieces_.size(); ++index)
+    for (int side = 0; side < kSides; ++side) {
+      if (!seen_[index].at(side).is_unused()) continue;
+      const Bytes& value = seen_[index].at(side).ghosts.first;
+      const FieldShape& shape = pieces_[index].section.value().shape;
+      const PlacedLayout layout = shape.layout();
+      const CellBox box = ghosts_on(side, shape);
+      for_each_row(shape, box, [&](const Cells& row) {
+        const auto [offset, bytes] = part_of_row(shape, layout, row, box);
+        for (size_t at = offset; at < offset + bytes; at += value.size())
+          copy_bytes(value, state.subspan(pieces_[index].offset + at));
+        return true;
+      });
+    }
 }
 
 }  // namespace halyard::archive

@@ -1,6 +1,7 @@
-// Finds the arrays whose ghost cells stand for nothing, such as a count that is never exchanged. If all those inside
-// the grid held one value, and the cells next to a cut did not, then the program either leaves them alone or fills them
-// before it reads them. Either way that value is right for them on any blocks.
+// Finds the ghost cells that stand for nothing, as in a count that is never exchanged. If those on one *side* of the
+// blocks, such as below them in x, all held one value inside the grid, and the cells across the cuts did not, then the
+// program either leaves them alone or fills them before it reads them. Either way that value is right on any blocks.
+// One side says nothing of another: a staggered field may keep only one.
 #pragma once
 
 #include "archive/recut_cells.h"
@@ -18,6 +19,8 @@ class GhostSurvey {
   void fill_unused(ByteSpan state) const;
 
  private:
+  static constexpr int kSides = 2 * kAxes;
+
   // Some cells.
   struct Values {
     Bytes first;
@@ -25,16 +28,18 @@ class GhostSurvey {
 
     void add(ByteView cells, size_t cell_bytes);
   };
-  struct Seen {
+  struct Side {
     Values ghosts;
-    Values edges;  // for which the innermost ghost cells would stand
+    Values edges;  // for which the innermost of those would stand
+
+    bool is_unused() const;
   };
 
   Bytes encode() const;
   void merge(ByteView encoded);
 
   const std::vector<Piece>& pieces_;
-  std::vector<Seen> seen_;
+  std::vector<std::array<Side, kSides>> seen_;
 };
 
 }  // namespace halyard::archive

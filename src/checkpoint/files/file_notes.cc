@@ -101,7 +101,7 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "is read before it is written, and then removed, so a lost step may have used up an older one; if it is "
              "scratch, remove it before you open it, or take its name from mkstemp";
     case kBesideFormerRanks:
-      return "is one rank's own, and has been written again by fewer ranks, so the files of former ranks may be left "
+      return "is one rank's own, and has been written again on other ranks, so the files of former ranks may be left "
              "beside it; remove those, and let only rank 0 write output or all ranks share it";
     case kAltered:
       return "was written by a saved step, and something else has written it since, such as a job from another step; "

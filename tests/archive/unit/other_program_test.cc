@@ -13,7 +13,7 @@ namespace halyard::archive {
 namespace {
 
 struct Variable {
-  enum class Use : uint8_t { kExchanged, kOwnCellsOnly, kTraces, kAlike, kUnmarked };
+  enum class Use : uint8_t { kExchanged, kStaggered, kOwnCellsOnly, kTraces, kAlike, kUnmarked };
 
   std::string name;
   Use use{};
@@ -30,7 +30,7 @@ using Use = Variable::Use;
 Program random_program(uint64_t& seed) {
   Program program(2 + split_mix(seed) % 5);
   for (size_t index = 0; Variable & each : program) {
-    each = {fmt::format("v{}", index++), static_cast<Use>(split_mix(seed) % 4)};
+    each = {fmt::format("v{}", index++), static_cast<Use>(split_mix(seed) % 5)};
     each.components += split_mix(seed) % 4 == 0;
     each.ghost = static_cast<int64_t>(split_mix(seed) % 3);
     for (uint64_t left = 1 + split_mix(seed) % 3; left > 0; --left)
@@ -70,7 +70,8 @@ Section add_array(const Variable& variable, FieldShape shape, uint64_t& seed, By
     shape.extent[axis] = shape.origin[axis] + shape.cells[axis] + variable.ghost;
   }
   bytes.resize(shape.array().count() * shape.cell_bytes());
-  const CellBox used = variable.use == Use::kExchanged ? shape.block_and_ghosts() : shape.block();
+  CellBox used = variable.use == Use::kExchanged ? shape.block_and_ghosts() : shape.block();
+  if (variable.use == Use::kStaggered) used.low[0] = std::max<int64_t>(used.low[0] - variable.ghost, 0);
   Cells at{};
   for (at[0] = used.low[0]; at[0] < used.high[0]; ++at[0])
     for (at[1] = used.low[1]; at[1] < used.high[1]; ++at[1])
@@ -157,6 +158,20 @@ bool has_receivers_of_all(const Program& program, const CellBox& block) {
   });
 }
 
+// Only a cut across an axis shows what the ghost cells on that axis are for.
+bool shows_unused_ghosts(const Program& program, const std::vector<CellBox>& before,
+                         const std::vector<CellBox>& after) {
+  const auto is_cut = [](const std::vector<CellBox>& blocks, int axis) {
+    return std::ranges::any_of(blocks, [=](const CellBox& block) { return block.low[axis] > 0; });
+  };
+  const auto has_any = [](const Variable& each) {
+    return each.use == Use::kStaggered || each.use == Use::kOwnCellsOnly;
+  };
+  for (int axis = 0; axis < kAxes; ++axis)
+    if (is_cut(after, axis) && !is_cut(before, axis) && std::ranges::any_of(program, has_any)) return false;
+  return true;
+}
+
 TEST(OtherProgram, EveryByteIsACalmRunsOrEveryMemberRefuses) {
   enum class Changed : uint8_t { kNone, kAll, kOneMember };
   for (uint64_t trial = 1; trial <= 600; ++trial) {
@@ -164,9 +179,9 @@ TEST(OtherProgram, EveryByteIsACalmRunsOrEveryMemberRefuses) {
     const Program old = random_program(seed);
     Program changed = old;
     change(changed, split_mix(seed));
-    std::vector<CellBox> before;
-    while (before.size() < 2) before = random_blocks(seed, old[0].grid);  // one block cannot show unused ghost cells
     const std::vector<CellBox> after = random_blocks(seed, old[0].grid);
+    std::vector<CellBox> before = random_blocks(seed, old[0].grid);
+    while (!shows_unused_ghosts(old, before, after)) before = random_blocks(seed, old[0].grid);
     const auto who = static_cast<Changed>(trial % 3);
     const size_t odd_one = after.size() - 1 - split_mix(seed) % 2 % after.size();
     std::vector<SavedPart> parts, calm;
