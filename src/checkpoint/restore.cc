@@ -144,7 +144,7 @@ void Checkpoint::Restore::take_over() {
   LoopFiles& files = object_.files_;
   agreement_.attempt([&] {
     if (takes_state())
-      take_state(), files.restore(loaded_.step);
+      take_state(), files.restore(loaded_.step, use_ == Use::kInLoop);
     else if (renews_ || starts_ || use_ == Use::kByHand)
       files.start();
     if (!object_.may_never_save_) storage_.prepare_spare();

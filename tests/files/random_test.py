@@ -170,6 +170,9 @@ class RandomPrograms(unittest.TestCase):
             objections = [each for each in pool.map(lambda seed: Case(seed, WAYS[seed % len(WAYS)]).objection(), seeds(60)) if each]
         self.assertFalse(objections, f"{len(objections)} are bad:\n" + "\n".join(objections[:6]))
 
+    def test_an_inner_loop_before_a_save_by_hand_that_is_repeated(self) -> None:
+        self.assertIsNone(Case(500238, "resize").objection())
+
 
 class RandomPowerCuts(unittest.TestCase):
     def test_each_ends_as_a_calm_run_does(self) -> None:

@@ -43,9 +43,9 @@ void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved
 
 // What follows the restore of a save by hand may be its next step, or still what comes before the steps. Only the first
 // call tells, and so the files are compared at both.
-void LoopFiles::restore(uint64_t step) {
+void LoopFiles::restore(uint64_t step, bool has_body) {
   files_.enter_loop(session_.agent(), session_.identity(), true);
-  declared_.restore(step);
+  declared_.restore(step, has_body);
   is_step_call_ = found_.is_of_step_call;
   if (!is_step_call_) files_.begin_steps(session_.identity(), &restored_.value(), true);
   found_ = {};

@@ -18,7 +18,7 @@ class LoopFiles {
   // Collective after a recut. It leaves an error with `agreement` if some file is not as the checkpoint has noted it.
   void compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut, bool is_of_this_job);
   // Once that has found none, unless the loop starts from its initial state.
-  void restore(uint64_t step);
+  void restore(uint64_t step, bool has_body);
   void start();
   bool were_shared() const { return declared_.are_shared(); }
   // The restore has been refused.

@@ -55,6 +55,7 @@ class DeclaredFiles {
     DeclaredNotes::Point point{};
     NotesByName files;  // with those of the lists
     bool is_of_this_job = false;
+    bool has_body = false;  // as in halyard_checkpoint_loop; what is restored inside that is repeated work
   };
   // It changes no file, and throws HALYARD_MISMATCH if saved bytes are nowhere.
   Restored compare(DeclaredNotes notes, bool is_of_this_job, Progress progress);

@@ -55,7 +55,8 @@ void DeclaredLoop::share_after_recut(Agreement& agreement) {
   for (auto& [name, note] : notes.files) note.owner = notes.owner_of_listed;
 }
 
-void DeclaredLoop::restore(uint64_t step) {
+void DeclaredLoop::restore(uint64_t step, bool has_body) {
+  found_.has_body = has_body;
   // Version 0.3.0 has not noted whether there had been a step call.
   if (step == 0 && found_.point == Point::kAfterAStep) found_.point = Point::kStart;
   had_step_calls_ = found_.point != Point::kStart && found_.point != Point::kRestore;

@@ -20,7 +20,7 @@ class DeclaredLoop {
   void compare(Agreement& agreement, const archive::NotesOfParts& saved,
                const std::map<std::string, uint64_t>& plain_lengths, bool is_recut, bool is_of_this_job);
   // After that, unless the loop starts from its initial state.
-  void restore(uint64_t step);
+  void restore(uint64_t step, bool has_body);
   void start();
   // As the restored save has noted it, until the first call.
   bool are_shared() const { return saved_ && saved_->are_shared; }

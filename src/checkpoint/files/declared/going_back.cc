@@ -149,7 +149,8 @@ void DeclaredFiles::reach_point(uint64_t loop, Progress progress) {
   locked("take a declared file back", [&] {
     Loop& own = loops_[loop];
     if (!own.restored) return;
-    take_all_back(loop, *own.restored, own.restored->point == DeclaredNotes::Point::kRestore, progress);
+    const bool has_siblings = own.restored->point == DeclaredNotes::Point::kRestore && !own.restored->has_body;
+    take_all_back(loop, *own.restored, has_siblings, progress);
     own.has_reached_point = true;
     if (own.restored->point != DeclaredNotes::Point::kAfterAStep) return;
     for (const auto& [name, open] : open_) {
