@@ -24,7 +24,7 @@ Models that tested 37323776 found [46 ways](bugs/declared-files-were-not-a-calm-
 | Case | What was done, and what was not |
 |---|---|
 | Where is the point? | A note says which of five kinds of call made the save. The first version had no kind for a save before any call, and took a repeated `save(0)` for its point, which dropped a heading. The wide random test found that. |
-| The point never comes, as after a save of the last step | A note has the range of the loop's *prologue*: what its body wrote before the first call. The new bytes begin with all of that or with none. The earlier run's later bytes, or a mark with its length at the loop's end, must rule one out, or the file is in doubt. Going by the length alone would allow a date, but would take a conditional heading's absence for a heading. |
+| The point never comes, as after a save of the last step | A note has the range of the loop's *prologue*: what its body wrote before the first call. The new bytes begin with all of that or with none. The earlier run's later bytes, or a mark with its length at the loop's end, must rule one out, or the file is in doubt. Only the very file that was noted counts: seed 501107 took a former restart's heading for a footer. Going by the length alone would allow a date, but would take a conditional heading's absence for a heading. |
 | The program reads its file just after the restore | Files that are open go back at the restore too, as in 0.3.0. Going back again at the point is then only a cut. |
 | Two objects are restored before a step | A restore leaves a file alone if the noted bytes are a prefix of what another object has given it. A counter of saves was the first idea, but a finished loop that saves again overtakes a later loop's count. A loop that repeats its save by hand spares nothing: what was restored in its body is repeated work, and seed 500238 of `files.RandomPrograms` had those lines twice. |
 | A woken rank or a second job opens the name | Side files are named by inode, so each save, close and ending sees in one `stat` that its file was moved, and moves it back. Once a job has ended its side files are gone, so a rank that wakes later has nothing to move back. |

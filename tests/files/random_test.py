@@ -173,6 +173,10 @@ class RandomPrograms(unittest.TestCase):
     def test_an_inner_loop_before_a_save_by_hand_that_is_repeated(self) -> None:
         self.assertIsNone(Case(500238, "resize").objection())
 
+    def test_a_second_restart_from_a_save_of_the_last_step(self) -> None:
+        self.assertIsNone(Case(501107, "rejoin").objection())
+        self.assertIsNone(Case(501258, "resize").objection())
+
 
 class RandomPowerCuts(unittest.TestCase):
     def test_each_ends_as_a_calm_run_does(self) -> None:

@@ -208,7 +208,7 @@ bool ClosedFiles::take_back(const std::string& name, const DeclaredNote& note, V
   }
   if (!is_in_place(name, note, facts)) {
     const SideFiles sides(name);
-    std::optional<Version> version = versions.find(sides, note.bytes, facts, progress);
+    std::optional<Version> version = versions.find(sides, note, facts, progress);
     if (!version) version = versions.in(name, note.bytes, progress);
     if (!version) return false;
     facts = sides.replace_by(version->file, note.bytes.length, progress);

@@ -22,10 +22,13 @@ std::optional<Version> older_bytes_of(const OpenFile& file, uint64_t most, Progr
 }
 
 // How many of the bytes from `base` on are the prologue again: all of it, or none if the program writes it only at step
-// 0. What the earlier run wrote after the save must rule one of the two out.
-std::optional<uint64_t> repeated_bytes(const OpenFile& file, uint64_t base, const Version& version, Prologue prologue) {
+// 0. What the run that saved wrote after that must rule one of the two out. Another restart's bytes prove nothing.
+std::optional<uint64_t> repeated_bytes(const OpenFile& file, uint64_t base, const Version& version,
+                                       const DeclaredNote& note) {
+  const Prologue prologue = note.prologue;
   const uint64_t saved = version.bytes.length;
-  const uint64_t later = version.file ? FileFacts::of(version.file).length - saved : 0;
+  const FileFacts earlier = version.file ? FileFacts::of(version.file) : FileFacts();
+  const uint64_t later = earlier.exists() && earlier.inode == note.inode ? earlier.length - saved : 0;
   const auto rest = [&](uint64_t offset) { return file.length() - std::min(offset, file.length()); };
   const auto ends_as_before = [&](uint64_t offset) {
     return file.sides().has_mark(fmt::format("end-{}-{}", saved, saved + rest(offset)));
@@ -86,7 +89,7 @@ void DeclaredFiles::require_version(const std::string& name, const DeclaredNote&
   if (note.evidence == DeclaredNote::Evidence::kRenamed) return;
   const auto open = open_.find(name);
   if (open != open_.end() && open->second->file.begins_with(note.bytes, progress)) return;
-  if (versions_.find(SideFiles(name), note.bytes, {}, progress) || versions_.in(name, note.bytes, progress)) return;
+  if (versions_.find(SideFiles(name), note, {}, progress) || versions_.in(name, note.bytes, progress)) return;
   const std::string& found = open != open_.end() ? open->second->file.older() : name;
   const uint64_t length = found.empty() ? 0 : FileFacts::of(found).length;
   fail(HALYARD_MISMATCH,
@@ -191,9 +194,11 @@ std::optional<Version> DeclaredFiles::version_for(Open& open, DeclaredNote& note
   const OpenFile& file = open.file;
   const bool is_plain = note.state == NoteState::kPlain;
   if (note.bytes.length == 0) return Version{};
-  if (!is_plain)
-    if (std::optional<Version> version = versions_.find(file.sides(), note.bytes, file.identity(), progress))
-      return version;
+  if (!is_plain) {
+    if (std::optional<Version> version = versions_.find(file.sides(), note, file.identity(), progress)) return version;
+    // A source goes once the file contains it.
+    if (open.file.begins_with(note.bytes, progress)) return open.file.copy_as_version(note.bytes, progress);
+  }
   std::optional<Version> older;
   if (!open.going_back) older = older_bytes_of(file, is_plain ? note.bytes.length : UINT64_MAX, progress);
   if (!is_plain || !older || older->bytes.length < note.bytes.length) doubts_.add(file.name(), doubt_of_loss(note));
@@ -338,8 +343,7 @@ void DeclaredFiles::make_up_for_point(Open& open, uint64_t loop, DeclaredNote no
   const std::optional<Version> version = version_for(open, note, progress);
   if (!version) return;
   const bool is_comparable = is_known && (has_gone_back || !open.going_back);
-  const std::optional<uint64_t> dropped =
-      is_comparable ? repeated_bytes(file, base, *version, note.prologue) : std::nullopt;
+  const std::optional<uint64_t> dropped = is_comparable ? repeated_bytes(file, base, *version, note) : std::nullopt;
   if (written != 0 && !dropped) provisional_doubts_[file.name()] = FileDoubt::kUnplaced;
   file.refill(*version, base + dropped.value_or(0), progress);
   open.going_back = {loop, version->bytes.length};

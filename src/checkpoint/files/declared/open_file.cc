@@ -128,6 +128,11 @@ bool OpenFile::begins_with(Prefix bytes, Progress progress) {
   return error_ == 0 && bytes.length <= length() && contents_->prefix(bytes.length, progress) == bytes;
 }
 
+Version OpenFile::copy_as_version(Prefix bytes, Progress progress) const {
+  const std::string copy = sides_.copy_aside(file_, progress);
+  return {copy, open_to_read(copy), bytes};
+}
+
 Fd OpenFile::put_aside(Progress progress) {
   Fd copy = open_to_read(sides_.copy_aside(file_, progress));
   is_noted_ = false;

@@ -56,6 +56,7 @@ class OpenFile {
   // Copies it aside, if some checkpoint may need bytes that no side file has. Returns whether it did.
   bool keep_noted_bytes(Progress progress);
   bool begins_with(Prefix bytes, Progress progress);
+  Version copy_as_version(Prefix bytes, Progress progress) const;
   // For bytes that it begins with.
   void cut_to(Prefix bytes, Progress progress);
   // It gets the version's bytes, and then those of its own from `kept_from` on.

@@ -17,16 +17,17 @@ std::optional<Version> Versions::in(const std::string& name, Prefix bytes, Progr
   return Version{name, std::move(file), bytes};
 }
 
-// The latest is the likeliest.
-std::optional<Version> Versions::find(const SideFiles& sides, Prefix bytes, const FileFacts& besides,
+// The very file that was noted comes first, since it also shows what followed the save. Of others the latest is the
+// likeliest.
+std::optional<Version> Versions::find(const SideFiles& sides, const DeclaredNote& note, const FileFacts& besides,
                                       Progress progress) {
   std::vector<std::pair<int64_t, std::string>> candidates;
   for (std::string& name : listing_.all_of(sides))
     if (const FileFacts facts = FileFacts::of(name); !facts.is_same_file(besides))
-      candidates.emplace_back(facts.written_at, std::move(name));
+      candidates.emplace_back(facts.inode == note.inode ? INT64_MAX : facts.written_at, std::move(name));
   std::ranges::sort(candidates, std::greater());
   for (const auto& [written_at, name] : candidates)
-    if (std::optional<Version> version = in(name, bytes, progress)) return version;
+    if (std::optional<Version> version = in(name, note.bytes, progress)) return version;
   return std::nullopt;
 }
 

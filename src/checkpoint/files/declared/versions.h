@@ -15,8 +15,9 @@ struct Version {
 
 class Versions {
  public:
-  // A side file that begins with the bytes, other than a second name of `besides`.
-  std::optional<Version> find(const SideFiles& sides, Prefix bytes, const FileFacts& besides, Progress progress);
+  // A side file that begins with the noted bytes, other than a second name of `besides`.
+  std::optional<Version> find(const SideFiles& sides, const DeclaredNote& note, const FileFacts& besides,
+                              Progress progress);
   std::optional<Version> in(const std::string& name, Prefix bytes, Progress progress);
   // Side files have been made since the last search.
   void list_anew() { listing_ = {}; }
