@@ -103,12 +103,17 @@ class _Text(io.TextIOWrapper):
         return _hand_on(super().detach())
 
 
-def by_identity() -> dict[tuple[int, ...], int]:
-    """The descriptors of the open ones, by their inodes and devices."""
+def identity_of(descriptor: int) -> tuple[int, int]:
+    facts = os.fstat(descriptor)
+    return facts.st_dev, facts.st_ino
+
+
+def by_identity() -> dict[tuple[int, int], int]:
+    """The descriptors of the open ones."""
     found = {}
     for descriptor, file in list(declared.items()):
         with contextlib.suppress(OSError, ValueError):
-            found[os.fstat(file.fileno())[1:3]] = descriptor
+            found[identity_of(file.fileno())] = descriptor
     return found
 
 

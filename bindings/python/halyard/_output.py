@@ -93,7 +93,7 @@ def _descriptor_of(stream: Any) -> int:
         return stream.fileno()
     if getattr(stream, "closed", False) or stream.mode == "r":
         raise ValueError("this archive is not being written")
-    return (stream.fileobj if hasattr(stream, "fileobj") else stream.fp).fileno()
+    return int((stream.fileobj if hasattr(stream, "fileobj") else stream.fp).fileno())
 
 
 def _flush_wrapper(stream: Any, descriptor: int, is_alone: bool) -> None:
@@ -113,7 +113,7 @@ def _flush(descriptors: Any, flushed: Any, count: int) -> int:
         try:  # a context manager would double the time that thousands of files take
             descriptor = _descriptor_of(stream)
             place = places.get(descriptor)
-            original = declared.get(os.fstat(descriptor)[1:3]) if declared and place is None else None
+            original = declared.get(_files.identity_of(descriptor)) if declared and place is None else None
         except (AttributeError, ValueError, OSError):
             continue
         is_log = isinstance(stream, logging.StreamHandler)
