@@ -24,12 +24,12 @@ So at each point a file is either *proven* to be what a calm run has there, or n
 | Its first call finds the version that the first life found, or one that is older than the job by its own machine's clock | From then on |
 | Its first call finds it missing or empty | From the start, unless repeated code removes or empties it, since only then can lost steps have |
 
-A file is named if this life has changed it and it ends unproven, or if it was read unproven and is changed at any time. One that is only read needs no proof: lost steps do nothing that repeated ones do not.
+A file is named if this life has changed it and it ends unproven, or if it was read unproven and is changed at any time. One that is only read needs no proof, since lost steps do nothing that repeated ones do not. Nor does one that is found, read and then only removed.
 Three more rules cover programs whose calls are not a calm run's:
 
 - A file that saved steps built bit by bit is not cured by being replaced. `fopen(first ? "w" : "a")` with a flag that is not saved does just that.
 - A file that was open at the save may only be appended to, since the new descriptor has another place.
-- A saved file that is missing is named, unless steps remove earlier steps' files, or another process has been seen to. In a new job it draws a warning, since `mv` to an archive looks like `rm`.
+- A saved file that is missing is named, unless steps remove earlier steps' files whose names differ from its own only in their digits, or another process has been seen to. In a new job it draws a warning, since `mv` to an archive looks like `rm`.
 
 `verdict.cc` is that, as a pure function. `file_history.cc` turns events into its input, and makes no system call.
 
@@ -38,19 +38,20 @@ Three more rules cover programs whose calls are not a calm run's:
 One rank makes a snapshot and the others add to it, so no rank can judge alone. 0.3.0 asked whether the file's date was after the restart, which compares clocks and fails with whole seconds.
 Now what a rank has done to a file in one era is a record that can be merged. In a job that has gone back, the ranks pool the records of those files of which some rank is not sure, in a few collective calls.
 That happens at the end of an outermost loop, for what is sure already, and inside `halyard_finalize`. To pool at each save would need collective calls there, which ranks that do not keep step cannot make. So a save carries the records on.
-Calls on one machine are ordered by its steady clock. Across machines a read follows a replacement only if it did not find the version that was replaced.
+Calls on one machine are ordered by its steady clock. Across machines a read follows a replacement only if it has found another version, and a date no earlier than the replacement's own.
 
 ## The model
 
-`tests/files/model` drives the real history and verdict with every program of eight kinds of operation, with every save and kill, with fine dates and with dates that never change, and with and without an older file.
+`tests/files/model` drives the real history and verdict with every program of ten kinds of operation, of which one moves a folder and one makes a link, with every save and kill, with fine dates and with dates that never change, and with and without an older file.
 
 | Operations | With | |
 |--:|---|---|
 | 4 | Two files | `MODEL_OPERATIONS=4`. CI runs three. |
-| 4 | Two loops; two ranks; or two kills and a save between them | Likewise, on one file and its new name |
+| 4 | Two loops; two ranks on one host, on two that share a disk, or on two with their own; or two kills and a save between them | Likewise, on one file and its new name |
 | 3 | Two ranks and two kills | |
 
-No wrong history is unnamed, and no right one of whole files is named. These were our wrong guesses, each of which it refuted within seconds:
+It leaves out [two kinds of history](bugs/undeclared-files-at-their-edges.md#still-open): two hosts with dates that never change, and a folder's move that misses a file which the rank has never heard of.
+Of the rest, no wrong history is unnamed, and no right one of whole files is named. These were our wrong guesses, each of which it refuted within seconds:
 
 | Guess | Counter-example |
 |---|---|
@@ -82,11 +83,15 @@ One rank in C, on ext4 and a busy machine. Each figure is the middle of three ru
 | `open` and `close`, to read | 8.7 µs | 7.9 µs |
 | The same with `O_TRUNC` | 15.3 µs | 13.9 µs |
 | `write` to any other descriptor | 0.35 µs | 0.35 µs |
-| `write` to a file that was opened with its old bytes | 1.0 µs | 3.4 µs |
+| `write` to a file that was opened with its old bytes | 1.1 µs | 1.5 µs |
+| The same with `pwrite` | 1.1 µs | 1.1 µs |
+| `rename` | 32 µs | 41 µs |
 | A step call | 0.24 µs | 0.17 µs |
 | A save and its wait, with no files | 1.3 ms | 1.0 ms |
 | After 1,000 snapshots | 1.5 ms | 1.9 ms |
 | After 31,000, of which 8,192 are noted | 1.4 ms | 11 ms |
+
+Such a `write` at first took 3.7 µs, since each asked the kernel for the file's inode, its place and the time. Now the inode is checked only where an event is logged, and the time is the C library's.
 
 By reading, and not measured: a restore asks for the stamp of each noted file, which on a file server is a round trip each. A rank keeps under 1 KB for each name that it has used.
 An outermost loop's end and `halyard_finalize` each take one more round of the whole job.

@@ -7,7 +7,7 @@ Each name is that of [a script](../../tests/open/README.md), after `undeclared-`
 
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
-| `total-read-by-fromfile` | Each step opens an image with `r+b`, reads it with `numpy.fromfile`, and writes the sum over it: 16 for 12. | Reads were tracked by descriptor, and NumPy reads a `dup` of it. | A descriptor counts as read once it is copied, wrapped in a stream or handed to a program. `preadv2`, `sendfile`, `splice`, `copy_file_range` and asynchronous reads have hooks. |
+| `total-read-by-fromfile` | Each step opens an image with `r+b`, reads it with `numpy.fromfile`, and writes the sum over it: 16 for 12. | Reads were tracked by descriptor, and NumPy reads a `dup` of it. | A descriptor counts as read once it is copied, wrapped in a stream or handed to a program. `preadv2`, `sendfile`, `splice` and `copy_file_range` have hooks. |
 | `local-totals-of-one-name`* | Each rank has a total on its own disk, under one path: 13 for 12. | Files were pooled by path alone, so one rank's proof served another's file. | Deeds are pooled by the folder's inode and, on a local disk, its device and boot. Namesakes elsewhere may still put a file in doubt, so a mistake there only refuses. |
 | `folder-renamed-at-the-end`* | The set-up clears a folder of snapshots, which gets its final name after the steps. | A folder's rename logged a removal of each noted file, which proved it. | The hook walks the folder, and logs a rename of each file. A noted one that it lacks counts as read. |
 | `snapshots-in-staged-folders` | Each step fills a folder, and renames it into one that the set-up clears. So with `link`. | Nothing was logged at the new name. | The same, and a link is a rename that keeps its source. |
@@ -47,7 +47,7 @@ Model testers of 04cf411e found these. The names have no prefix.
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
 | `npy-calls-are-not-watched` | An image that steps stack by `halyard_grid_read_npy` and `halyard_grid_write_npy` is 15 for 12, with status 0. | The library's own calls have no hooks. | Those two log what they do. |
-| `mpi-iread-total-is-counted-twice` | So is a total that `MPI_File_iread_at` reads. | It uses `aio_read`. | That has a hook. |
+| `mpi-iread-total-is-counted-twice` | So is a total that `MPI_File_iread_at` reads. | It uses `aio_read`. | That has a hook, but not in children: before glibc 2.34 it lies in `librt`, which a preloaded library may never find. |
 | `left-branch-resumes-on-the-other-branchs-snapshots` | After a trial with `--resume-step`, the branch that was left reads the trial's snapshots, with status 0. | A file that this life never changes was taken to be unchanged by lost steps, but those were another job's. | In a new job, a saved file with another length or date counts as changed, unless the job's whole folder is another, as after a copy: `files.BetweenJobs`. The script is a shorter form of the tester's. |
 | `mpich-whole-snapshots-end-with-65`* | Snapshots by `MPI_File_write` through a view, or by `MPI_File_write_ordered`, end a right job with 65. | ROMIO reads the gaps and writes them back, and keeps its shared pointer in a file. | `MPI_File_open` has a hook, and a file that is opened only to write has no reads. A lock around the read would not do as a sign: a total has one too. The pointer's file is MPI's own. |
 

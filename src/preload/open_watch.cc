@@ -15,10 +15,19 @@ int for_child(bool has_32_bits, char* const* given, auto use) {
   return has_32_bits ? without_preloaded_library(given, use) : use(given);
 }
 
+// For a call that this program's C library lacks, and that it has found here by a weak reference.
+long absent_call() {
+  errno = ENOSYS;
+  return -1;
+}
+
 // Another library's constructor may call before ours has run.
 void* next_of(void** known, const char* name) {
   void* next = __atomic_load_n(known, __ATOMIC_RELAXED);
-  if (!next) __atomic_store_n(known, next = dlsym(RTLD_NEXT, name), __ATOMIC_RELAXED);
+  if (next) return next;
+  next = dlsym(RTLD_NEXT, name);
+  if (!next) next = reinterpret_cast<void*>(absent_call);
+  __atomic_store_n(known, next, __ATOMIC_RELAXED);
   return next;
 }
 

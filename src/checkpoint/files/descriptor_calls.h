@@ -2,7 +2,6 @@
 // MPI-IO do with a snapshot. Only its calls tell which, so such descriptors are tracked. Any other costs one load.
 #pragma once
 
-#include <aio.h>
 #include <sys/uio.h>
 
 #include <cstdio>
@@ -24,9 +23,6 @@
     real(for_reading(file), parts, count, at, flags))                                                                \
   X(ssize_t, sendfile##WIDTH, (int to, int from, off_t* at, size_t bytes),                                           \
     real(for_any_use(to), for_reading(from), at, bytes))                                                             \
-  X(int, aio_read##WIDTH, (aiocb * request), (for_reading(request->aio_fildes), real(request)))                      \
-  X(int, lio_listio##WIDTH, (int mode, aiocb* const* list, int count, sigevent* notice),                             \
-    real(mode, for_any_use(list, count), count, notice))                                                             \
   X(int, fcntl##WIDTH, (int file, int command, void* argument),                                                      \
     real(command == F_DUPFD || command == F_DUPFD_CLOEXEC ? for_any_use(file) : file, command, argument))
 #define HALYARD_DESCRIPTOR_CALLS(X)                                                                                \
@@ -157,12 +153,6 @@ inline int for_any_use(int descriptor, bool may_read = true) {
 inline void hand_on_descriptors() {
   for (int descriptor = 0; descriptor < static_cast<int>(kMostTrackedDescriptors); ++descriptor)
     if (is_tracked(descriptor) && syscall(SYS_fcntl, descriptor, F_GETFD) == 0) for_any_use(descriptor);
-}
-
-inline aiocb* const* for_any_use(aiocb* const* requests, int count) {
-  for (int at = 0; at < count; ++at)
-    if (requests[at]) for_any_use(requests[at]->aio_fildes);
-  return requests;
 }
 
 // `at` is -1 for the descriptor's own place. A write that meets another thread's is not counted, which only loses a

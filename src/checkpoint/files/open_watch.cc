@@ -1,5 +1,6 @@
 #include "checkpoint/files/open_watch.h"
 
+#include <aio.h>
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <malloc.h>
@@ -98,11 +99,22 @@ int for_mapping(int descriptor, int protection, int flags) {
   X(void*, name, (void* place, size_t bytes, int protection, int flags, int file, off_t at), \
     real(place, bytes, protection, flags, for_mapping(file, protection, flags), at))
 
+// So with these, which an older C library has in another file, that a preloaded library may never find.
+aiocb* const* for_requests(aiocb* const* requests, int count) {
+  for (const aiocb* each : std::span(requests, std::max(count, 0)))
+    if (each) for_any_use(each->aio_fildes);
+  return requests;
+}
+#define LATER_CALLS(X, WIDTH)                                                                   \
+  X(int, aio_read##WIDTH, (aiocb * request), (for_reading(request->aio_fildes), real(request))) \
+  X(int, lio_listio##WIDTH, (int mode, aiocb* const* list, int count, sigevent* notice),        \
+    real(mode, for_requests(list, count), count, notice))
+
 // ROMIO writes a file's scattered parts by reading what lies between them, and writing that back. The program cannot
 // read through a file that it has opened so. The mode has this bit in MPICH and in Open MPI.
 int opening_for_mpi(int mode, FunctionRef<int()> open) {
   constexpr int kWriteOnly = 4;
-  if ((mode & kWriteOnly) != 0) thread_that_only_writes.store(gettid(), std::memory_order_relaxed);
+  if ((mode & kWriteOnly) != 0) thread_that_only_writes.store(syscall(SYS_gettid), std::memory_order_relaxed);
   const int result = open();
   if ((mode & kWriteOnly) != 0) thread_that_only_writes.store(0, std::memory_order_relaxed);
   return result;
@@ -138,6 +150,8 @@ HALYARD_DESCRIPTOR_CALLS(DEFINE_CALLS)
 HALYARD_EXEC_CALLS(DEFINE_CALL)
 MAPPING_CALL(DEFINE_CALL, mmap)
 MAPPING_CALL(DEFINE_CALL, mmap64)
+LATER_CALLS(DEFINE_CALLS, )
+LATER_CALLS(DEFINE_CALLS, 64)
 MPI_CALL(DEFINE_CALLS, MPI_File_open)
 MPI_CALL(DEFINE_CALLS, PMPI_File_open)
 
@@ -197,7 +211,8 @@ auto diversions() {
                     of_module_user("write", write_for_unit, &real_write_for_unit),
                     HALYARD_OPEN_CALLS(LIST_CALLS) HALYARD_MOVE_CALLS(LIST_CALLS) HALYARD_DESCRIPTOR_CALLS(LIST_CALLS)
                         HALYARD_EXEC_CALLS(LIST_CALL) MAPPING_CALL(LIST_CALL, mmap) MAPPING_CALL(LIST_CALL, mmap64)
-                            MPI_CALL(LIST_CALLS, MPI_File_open) MPI_CALL(LIST_CALLS, PMPI_File_open)};
+                            LATER_CALLS(LIST_CALLS, ) LATER_CALLS(LIST_CALLS, 64) MPI_CALL(LIST_CALLS, MPI_File_open)
+                                MPI_CALL(LIST_CALLS, PMPI_File_open)};
 }
 #undef DEFINE_CALL
 #undef DEFINE_CALLS
@@ -205,6 +220,7 @@ auto diversions() {
 #undef LIST_CALL
 #undef LIST_CALLS
 #undef MAPPING_CALL
+#undef LATER_CALLS
 #undef MPI_CALL
 
 // The children's library lies there too.
