@@ -118,6 +118,30 @@ Folder Folder::make_own(const fs::path& path) { return Walk::to_own(path, Walk::
 
 // A network file system may give this process's files to another user, as NFS does with root's. A new file shows whom.
 // An empty `name` stands for the folder itself.
+Fd open_by_own_links(const fs::path& path, int flags) {
+  constexpr int kMostLinksInARow = 8;
+  fs::path way = fs::absolute(path);
+  for (int links = 0; links < kMostLinksInARow; ++links) {
+    const Folder folder = Folder::reach(way.parent_path());
+    const std::string name = way.filename();
+    struct statfs system {};
+    const bool is_of_the_kernel = fstatfs(folder.get(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC;
+    const int file = openat(folder.get(), name.c_str(), flags | O_CLOEXEC | (is_of_the_kernel ? 0 : O_NOFOLLOW), 0666);
+    if (file >= 0 || errno != ELOOP) return Fd(require_success(file));
+    const Fd link(require_success(openat(folder.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)));
+    struct stat of_link {};
+    struct stat of_folder {};
+    require_success(fstat(link.get(), &of_link));
+    require_success(fstat(folder.get(), &of_folder));
+    if (of_link.st_uid != 0 && of_link.st_uid != geteuid() && (of_folder.st_mode & (S_IWGRP | S_IWOTH)) != 0)
+      throw std::system_error(EACCES, std::generic_category(), "another user owns the link " + way.string());
+    std::string target(PATH_MAX, 0);
+    target.resize(require_success(static_cast<int>(readlinkat(link.get(), "", target.data(), target.size()))));
+    way = way.parent_path() / target;
+  }
+  throw std::system_error(ELOOP, std::generic_category());
+}
+
 void Folder::require_own(uid_t owner, const fs::path& name) const {
   if (owner == geteuid()) return;
   const auto moment = std::chrono::steady_clock::now().time_since_epoch().count();

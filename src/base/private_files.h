@@ -48,6 +48,9 @@ class Folder {
   std::filesystem::path path_;  // for messages
 };
 
+// Opens a log or the like, which any user may read, by way of no link that another user has made. `flags` are open's.
+Fd open_by_own_links(const std::filesystem::path& path, int flags);
+
 inline std::vector<std::string> names_in(const std::filesystem::path& folder) { return Folder::reach(folder).names(); }
 // Folder::own_names of one of this user's folders, or none if it is missing.
 std::vector<std::string> list_privately(const std::filesystem::path& folder);

@@ -22,6 +22,7 @@ constexpr int kCallerShift = 33;  // of the caller's rank in a notice
 std::atomic_flag exiting_globally;
 thread_local bool is_the_exiting_thread = false;
 std::optional<int> status_to_leave_with;  // once exit has begun, if the PE was still initialized then
+bool is_exiting_with_0 = false;
 std::atomic<pid_t> leaving_thread{0};
 
 void set_word(uint64_t* word, uint64_t value, int rank) {
@@ -75,12 +76,17 @@ void on_program_exit(int status, void*) {
   if (is_forked_child()) return;
   pe.flusher.stop();  // exit flushes the streams itself, without taking their locks
   if (pe.program_owns_job || is_exiting_globally()) return;
+  is_exiting_with_0 = status == 0;
   if (pe.initializations == 0) return leave_job(status);
   status_to_leave_with = status;
 }
 
 [[gnu::destructor]] void after_exit_handlers() {
-  if (status_to_leave_with && !is_forked_child() && !is_exiting_globally()) leave_job(*status_to_leave_with);
+  if (is_forked_child() || is_exiting_globally()) return;
+  if (status_to_leave_with) leave_job(*status_to_leave_with);
+  // The launcher takes a PE that has left with 0 to have failed only if another fails for want of it.
+  if (is_exiting_with_0 && shmemx_failed_pe() >= 0)
+    fatal("PE %d has failed, or has left without shmem_finalize, so the job has not succeeded", shmemx_failed_pe());
 }
 
 bool has_patient_launcher() { return std::getenv("HALYARD_LAUNCHER_FD") != nullptr; }

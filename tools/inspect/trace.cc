@@ -1,8 +1,11 @@
 #include "inspect/trace.h"
 
+#include <fcntl.h>
+
 #include <cstdio>
 #include <memory>
 
+#include "base/private_files.h"
 #include "common/json.h"
 #include "inspect/wording.h"
 
@@ -129,9 +132,21 @@ void TraceWriter::write_entry(std::string_view name, size_t track, std::string_v
 
 }  // namespace
 
+namespace {
+
+std::FILE* open_trace(const std::string& path) try {
+  const Fd file = open_by_own_links(path, O_WRONLY | O_CREAT | O_TRUNC);
+  std::FILE* const stream = fdopen(require_success(fcntl(file.get(), F_DUPFD_CLOEXEC, 0)), "w");
+  if (!stream) fail_errno("write " + path);
+  return stream;
+} catch (const std::system_error& error) {
+  fail(HALYARD_NO_RESOURCES, "cannot write {}: {}", path, error.what());
+}
+
+}  // namespace
+
 size_t write_trace(const std::string& path, std::span<const Snapshot> snapshots) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "we"), std::fclose);
-  if (!file) fail_errno("write " + path);
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(open_trace(path), std::fclose);
   Duration origin = Duration::max();
   size_t operations = 0;
   for (const Snapshot& rank : snapshots) {

@@ -88,7 +88,8 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
                    options.restarts,
                    options.command,
                    input_.kind(),
-                   own_choice(options, settings)},
+                   own_choice(options, settings),
+                   options.allows_missing ? input_.digest_of_file() : 0},
                   *this) {
   mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {
     if (node_) node_->handle(from, message, now());
@@ -285,6 +286,7 @@ record::HostReport Launcher::follow_record() {
   shutdown_.add_to(report, now());
   report.doubt = doubt_;
   report.has_input = input_copies_.has_copy();
+  report.forgoes_input = input_copies_.forgoes_copies();
   balance_.add_to(report);
   drains_.update(*record, report);
   report.flaw = output_.loss();  // after the worlds, which finish only once their output is written

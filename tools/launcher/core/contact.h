@@ -48,7 +48,8 @@ struct Applicant {
   uint64_t command = 0;             // with --mixed, a digest of its own program and arguments
   InputKind input = InputKind::kStream;
   UsersChoice choice{};
-  HALYARD_FIELDS(contact, asked_index, restarts, command, input, choice)
+  uint64_t input_file = 0;  // with --allow-missing, a digest of that, if it is a file which can be copied
+  HALYARD_FIELDS(contact, asked_index, restarts, command, input, choice, input_file)
 };
 
 }  // namespace halyard::launcher

@@ -27,8 +27,11 @@ bool InputCopies::update(const Record& record) {
     has_source_ = false;
     for (const Token token : sources_) send(token, Question{received_});
   }
-  // The other ranks may be waiting in halyard_init meanwhile.
-  return (sources_.empty() && !awaits_first_copies_) || now() - moved_at_ > host_.settings.startup_timeout / 2;
+  // The other hosts wait too, since their ranks would time out in halyard_init.
+  const Token reader = record.worlds.at(0).share_of(0).host;
+  const bool is_ready = (sources_.empty() && !awaits_first_copies_) || now() - moved_at_ > host_.settings.startup_timeout / 2;
+  forgoes_copies_ = reader == host_.token && is_ready && is_awaited_;
+  return reader == host_.token ? is_ready : !is_awaited_ || record.member(reader)->forgoes_input;
 }
 
 // The first start waits too, so that no checkpoint is saved whose input would go with one host.
@@ -37,6 +40,7 @@ void InputCopies::follow(const Record& record) {
   const record::Member* self = record.member(host_.token);
   awaits_first_copies_ = world.incarnation == 0 && self && input_.is_claimed() && input_.sealed() &&
                          (!self->has_input || is_input_spreading(record));
+  is_awaited_ = is_input_awaited(record);
   sources_.clear();
   for (const auto& [token, member] : record.members)
     if (member.has_input && !input_.sealed()) sources_.push_back(token);

@@ -10,9 +10,11 @@ class InputCopies {
  public:
   InputCopies(const Host& host, Transport& transport);
 
-  // To be called after each pass of the loop. Returns whether rank 0 need wait no longer, if it is placed here.
+  // To be called after each pass of the loop. Returns whether this host's ranks need wait no longer.
   bool update(const Record& record);
   bool has_copy() const { return is_copied_ && input_.sealed(); }
+
+  bool forgoes_copies() const { return forgoes_copies_; }  // as in Member
 
   struct Question {
     uint64_t offset = 0;
@@ -40,6 +42,8 @@ class InputCopies {
   record::Version followed_ = 0;
   std::vector<Token> sources_;  // empty unless this launcher is to have a copy
   bool awaits_first_copies_ = false;
+  bool is_awaited_ = false;  // by the record
+  bool forgoes_copies_ = false;
   Fd copy_;
   uint64_t received_ = 0;
   bool has_source_ = false;  // the first to answer the latest round of questions

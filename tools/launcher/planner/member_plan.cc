@@ -218,11 +218,12 @@ Entry plan_members(const Situation& situation) {
     Member member = known ? *known : Member{.applicant = seen.applicant};
     if (seen.report.notice) member.leaving = Member::Leaving::kNotice;
     member.has_input = seen.report.has_input;
+    member.forgoes_input = seen.report.forgoes_input;
     member.proven |= member.index != kNoHost && std::ranges::any_of(seen.report.worlds, &WorldReport::watched);
     member.shunned |= seen.report.is_slow && member.index != kNoHost && record.restarts > 0 && entry.empty() &&
                       !situation.is_pinned(host) && situation.has_free_spare();
     if (!known || member.leaving != known->leaving || member.proven != known->proven ||
-        member.has_input != known->has_input || member.shunned != known->shunned)
+        member.has_input != known->has_input || member.forgoes_input != known->forgoes_input || member.shunned != known->shunned)
       entry.push_back(SetMember{member});
   }
   return entry;

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include "base/private_files.h"
 #include "base/time.h"
 #include "bootstrap/sources.h"
 #include "launcher/core/descriptors.h"
@@ -22,13 +23,17 @@ Fd out_of_new_ranks_reach(Fd file) {
   return moved ? std::move(moved) : std::move(file);
 }
 
+Fd open_event_log(const std::string& path) try {
+  return open_by_own_links(path, O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK);
+} catch (const std::system_error& error) {
+  fail(HALYARD_NO_RESOURCES, "cannot open the event log {}: {}", path, error.what());
+}
+
 }  // namespace
 
 EventLog::EventLog(const std::string& path) {
   if (path.empty()) return;
-  file_ = out_of_new_ranks_reach(
-      Fd::checked(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC, 0666),
-                  fmt::format("open the event log {}", path).c_str()));
+  file_ = out_of_new_ranks_reach(open_event_log(path));
   writer_ = start_thread("halyard-events", [this] { write_lines(); });
 }
 

@@ -10,6 +10,7 @@
 #include <climits>
 #include <tuple>
 
+#include "base/command.h"
 #include "base/digest.h"
 #include "base/limits.h"
 #include "launcher/process/thresholds.h"
@@ -57,6 +58,12 @@ Input::~Input() {
   consume_what_was_taken();
   if (is_claimed_ && file_offset_ && opened_)
     lseek(STDIN_FILENO, (sealed_ ? *file_offset_ : 0) + lseek(opened_.get(), 0, SEEK_CUR), SEEK_SET);
+}
+
+uint64_t Input::digest_of_file() const {
+  if (!file_offset_ || facts_of_input().st_size > static_cast<off_t>(kMostInputSealed)) return 0;
+  const uint64_t contents = halyard::digest_of_file("/proc/self/fd/0");
+  return contents == 0 ? 0 : mix(contents, *file_offset_);
 }
 
 void Input::join(InputKind kind, bool is_own, bool can_restart) {

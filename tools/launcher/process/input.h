@@ -20,6 +20,7 @@ class Input {
   ~Input();
 
   InputKind kind() const { return kind_; }
+  uint64_t digest_of_file() const;  // 0 unless it is one that could be sealed
   // The job's input is of that kind, and is this launcher's if `is_own`. Only the first call counts.
   void join(InputKind kind, bool is_own, bool can_restart);
   bool is_claimed() const { return is_claimed_; }

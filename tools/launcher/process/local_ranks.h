@@ -22,6 +22,7 @@ class LocalRanks {
     // The process is no longer among the local ranks, and its last output has been forwarded.
     virtual void on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) = 0;
     void on_start_failed(Rank rank, std::string reason) override = 0;
+    void on_mpi_deserted(Rank rank) override = 0;
     // Rank 0 has begun to read an input that cannot be had.
     virtual void on_input_unavailable() = 0;
 

@@ -21,6 +21,8 @@ class PmiServer {
     // All this host's ranks have entered the barrier. `release` should follow, with every host's `puts`.
     virtual void on_barrier_full(Bytes puts) = 0;
     virtual void on_mpi_abort(Rank rank, int exit_status) = 0;
+    // A script has gone on, though its MPI program has not finalized. The other ranks would wait for that one for ever.
+    virtual void on_mpi_deserted(Rank rank) = 0;
 
    protected:
     ~Listener() = default;
@@ -49,6 +51,7 @@ class PmiServer {
   bool is_used() const {
     return std::ranges::any_of(clients_, [](const auto& each) { return each.second.use == Use::kUnfinished; });
   }
+  bool is_unfinished(Rank rank) const { return clients_.contains(rank) && clients_.at(rank).use == Use::kUnfinished; }
   bool barrier_in_progress() const { return !in_barrier_.empty(); }
   void release(std::span<const Bytes> puts);
 
@@ -58,6 +61,7 @@ class PmiServer {
     std::optional<FdWatch> watch;
     std::string received;
     pid_t sender = 0;  // of the latest bytes
+    pid_t user = 0;    // of the latest init
     bool has_aborted = false;
     bool is_silenced = false;
     Use use = Use::kNone;

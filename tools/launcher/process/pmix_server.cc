@@ -140,6 +140,7 @@ void PmixServer::on(const pmix::Fence& fence) {
 }
 
 void PmixServer::on(const pmix::Connected& connected) {
+  if (is_unfinished(connected.rank)) listener_.on_mpi_deserted(connected.rank);
   uses_[connected.rank] = PmiServer::Use::kUnfinished;
   yet_to_fence_.insert(connected.rank);
 }

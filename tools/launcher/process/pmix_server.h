@@ -19,6 +19,7 @@ class PmixServer {
     // All this host's ranks have entered a fence. `release` should follow, with every host's `data`.
     virtual void on_fence_full(Bytes data) = 0;
     virtual void on_mpi_abort(Rank rank, int exit_status) = 0;
+    virtual void on_mpi_deserted(Rank rank) = 0;  // as in PmiServer
     // The server, which the rank needs, could not be started, or has been lost since.
     virtual void on_start_failed(Rank rank, std::string reason) = 0;
     virtual void on_pmix_lost(Rank rank, std::string reason) = 0;
@@ -49,6 +50,8 @@ class PmixServer {
   // libpmix does not say when one rank enters a fence, but MPI_Init goes from connecting to one.
   bool fence_in_progress() const { return !fences_.empty() || !yet_to_fence_.empty(); }
   void release(std::span<const Bytes> data);
+
+  bool is_unfinished(Rank rank) const { return uses_.contains(rank) && uses_.at(rank) == PmiServer::Use::kUnfinished; }
 
  private:
   void serve(FunctionRef<void()> step);

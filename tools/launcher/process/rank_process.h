@@ -122,6 +122,8 @@ class RankProcess {
   bool begins_second_job() const { return stage_ == Stage::kWaiting && member_has_finalized(); }
   std::optional<int> member_exit_status() const { return member_exit_status_; }  // if it has called exit
   const std::optional<MemberFailure>& member_failure() const { return member_failure_; }
+  // One that had not joined has failed, and no other of the script's is running.
+  bool has_lost_a_program() { return stage_ == Stage::kOutside && predecessors_.failure() && !predecessors_.is_any_left_running(); }
   bool has_open_loop() const { return open_loops_ > 0; }
   // An earlier program of its script has left one, and had not finalized.
   bool has_deserted_a_loop() const { return has_deserted_a_loop_; }

@@ -26,6 +26,15 @@ bool is_input_spreading(const Record& record) {
          !std::ranges::all_of(wanted_input_holders(record), [&](Token each) { return record.member(each)->has_input; });
 }
 
+bool is_input_awaited(const Record& record) {
+  const World& world = record.worlds.at(0);
+  const Member* reader = record.member(world.share_of(0).host);
+  if (!reader) return false;
+  if (world.incarnation == 0 && record.input == InputKind::kFile) return !reader->has_input || is_input_spreading(record);
+  return world.incarnation > 0 && !reader->has_input &&
+         std::ranges::any_of(record.members, [](const auto& each) { return each.second.has_input; });
+}
+
 bool input_needs(const Record& record, Token host) {
   return record.member(host)->has_input && is_input_spreading(record);
 }

@@ -9,6 +9,8 @@ namespace halyard::launcher::record {
 std::vector<Token> wanted_input_holders(const Record& record);
 // Some launcher has the input, and one of those has yet to fetch it.
 bool is_input_spreading(const Record& record);
+// Whether rank 0's host has copies of it to wait for, as far as the record shows.
+bool is_input_awaited(const Record& record);
 // That host may not leave yet.
 bool input_needs(const Record& record, Token host);
 

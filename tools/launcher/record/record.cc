@@ -6,6 +6,19 @@
 #include "launcher/record/thresholds.h"
 
 namespace halyard::launcher::record {
+namespace {
+
+// If host 0 is missing, and every other has been given one file, that is taken for the job's.
+const Applicant& giver_of_input(std::span<const Applicant> founders) {
+  const auto is_present = [](const Applicant& each) { return !is_absent(each.contact.token); };
+  const Applicant& first = *std::ranges::find_if(founders, is_present);
+  const bool are_alike = std::ranges::all_of(founders, [&](const Applicant& each) {
+    return !is_present(each) || (each.input_file != 0 && each.input_file == first.input_file);
+  });
+  return are_alike ? first : founders.front();
+}
+
+}  // namespace
 
 const Share& World::share_of(Rank rank) const {
   HALYARD_ASSERT(rank >= 0 && rank < ranks);
@@ -110,8 +123,9 @@ Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, con
     record.members[founder.contact.token] = {.applicant = founder, .index = index, .proven = true};
     world.placement.push_back({founder.contact.token, index, record.shape.block_of(index)});
   }
-  record.input_host = founders.front().contact.token;
-  record.input = founders.front().input;
+  const Applicant& giver = giver_of_input(founders);
+  record.input_host = giver.contact.token;
+  record.input = giver.input;
   record.tasks = tasks;
   if (record.has_tasks()) record.worlds.clear();
   for (const HostIndex index : first_keepers(record.hosts)) record.keepers.push_back(founders[index].contact.token);

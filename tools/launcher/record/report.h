@@ -140,13 +140,14 @@ struct HostReport {
   std::string doubt;            // why it can at best end with kFileInDoubtStatus
   std::string objection;        // why a restart would fail, so that none is to be made by choice
   bool has_input = false;       // as in Member
+  bool forgoes_input = false;  // likewise
   DoneTasks done_earlier;       // what its disk knows of tasks that the record has yet to begin
   Redos own_redo{};             // as this launcher has dated --redo, until the record has it
   bool doubts_ledger = false;   // that may be another command's, so no task is to begin
   std::optional<LedgerReport> ledger{};
   StoreReport store;
   HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, relays, drains, resizes, recut, ending,
-                 flaw, doubt, objection, has_input, done_earlier, own_redo, doubts_ledger, ledger, store)
+                 flaw, doubt, objection, has_input, forgoes_input, done_earlier, own_redo, doubts_ledger, ledger, store)
 
   const WorldReport* of(WorldId world) const {
     const auto found = std::ranges::find(worlds, world, &WorldReport::world);

@@ -19,7 +19,7 @@ struct Circumstances {
   Time lease_end = kLongAgo;
   bool has_lease = false;
   std::span<const Token> next_keepers{};  // as in Node
-  bool has_input = true;                  // rank 0 need not wait for a copy of it
+  bool has_input = true;                  // no rank need wait for a copy of rank 0's
   std::optional<Stop> stop;
   bool awaits_vote = false;  // of a spare, without which the job could lose no host; or one that is to fill a gap
   Time heard_at = kLongAgo;  // from any other launcher

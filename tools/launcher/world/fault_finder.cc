@@ -378,6 +378,15 @@ void FaultFinder::on_mpi_abort(Rank rank, int exit_status) {
   });
 }
 
+// A wrapper that is about to pass on its program's status gives the better account.
+void FaultFinder::on_mpi_deserted(Rank rank) {
+  if (is_closed_ || was_aborted_ || rank == mpi_aborter_ || deserted_.pending()) return;
+  deserted_.set(kForWrapperToExit, [this, rank] {
+    if (RankProcess* process = ranks_.find(rank); process && !is_closed_)
+      judge(blame(Cause::Kind::kExit, *process, {"has gone on in its script, though its MPI program had not finalized"}), false);
+  });
+}
+
 // Both ends may find it, and they blame the same one.
 void FaultFinder::on_mpi_cut(Token other_host) {
   if (!is_calm() || std::exchange(has_named_a_cut_, true)) return;

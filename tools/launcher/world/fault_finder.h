@@ -29,6 +29,7 @@ class FaultFinder {
   void on_task_timeout();
   void on_abort(Rank rank, int exit_status);
   void on_mpi_abort(Rank rank, int exit_status);
+  void on_mpi_deserted(Rank rank);
   void on_mpi_cut(Token other_host);
   void on_reused_identity(const RankProcess& process);
   // `is_hopeless` if restarts have not helped.
@@ -100,6 +101,7 @@ class FaultFinder {
   Timer hold_{host_.loop};
   Rank mpi_aborter_ = kNoRank;  // until it is believed
   Timer mpi_abort_{host_.loop};
+  Timer deserted_{host_.loop};
   bool is_closed_ = false;
   bool has_named_a_cut_ = false;
   bool was_aborted_ = false;

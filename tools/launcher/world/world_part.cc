@@ -210,7 +210,6 @@ Duties::Facts WorldPart::facts(const Record& record, const Circumstances& circum
       [&](const RankProcess& each) { return each.rejoin() == Rejoin::kBetween && may_rejoin(each, world); });
   const size_t all = ranks_.processes().size();
   const bool has_slots = is_running() || ranks_.can_seat(world.ranks_on(host_.token).size());
-  const bool needs_input = world.runs_on(0, host_.token) && !circumstances.has_input;
   const auto works_apart = [&](const RankProcess& each) {
     return each.stage() == Stage::kWorking && !each.killed() && each.core_signal() == 0 &&
            run_->apart.contains(each.rank());
@@ -222,7 +221,7 @@ Duties::Facts WorldPart::facts(const Record& record, const Circumstances& circum
           .watched = is_watched(),
           .congested = is_running() && run_->times.is_congested(now),
           .waits_in_init = ranks_.count(is_in_init) > 0,
-          .can_start = ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
+          .can_start = ready == all && circumstances.has_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
                        has_slots && !circumstances.lacks_ports,
           .readiness = readiness(world.move, now),
           .works_apart = ranks_.count(works_apart) > 0,

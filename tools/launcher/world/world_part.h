@@ -125,6 +125,7 @@ class WorldPart final : LocalRanks::Listener {
   void on_barrier_full(Bytes puts) override { run_->admission.enter_barrier(std::move(puts)); }
   void on_fence_full(Bytes data) override { run_->admission.enter_fence(std::move(data)); }
   void on_pmix_lost(Rank rank, std::string reason) override { run_->fault_finder.on_pmix_lost(rank, reason); }
+  void on_mpi_deserted(Rank rank) override { run_->fault_finder.on_mpi_deserted(rank); }
   void on_mpi_abort(Rank rank, int exit_status) override { run_->fault_finder.on_mpi_abort(rank, exit_status); }
 
   const Host& host_;
