@@ -2,12 +2,19 @@
 #include "api/checks.h"
 #include "api/process.h"
 #include "base/text.h"
+#include "checkpoint/files/output_files.h"
+#include "checkpoint/session/session.h"
 #include "halyard/memory.h"
 
 using namespace halyard;
 
 halyard_status halyard_abort(int exit_status) {
-  return guarded([&] { process().agent().abort(exit_status); });
+  return guarded([&] {
+    const Agent& agent = process().agent();
+    if (exit_status == 0 && !checkpoint::is_incarnation_over(agent))
+      checkpoint::OutputFiles::of_process().note_abort_with_0();
+    agent.abort(exit_status);
+  });
 }
 
 halyard_status halyard_rank(int* rank) {

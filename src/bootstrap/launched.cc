@@ -19,6 +19,7 @@
 #include "bootstrap/control.h"
 #include "bootstrap/lifeline.h"
 #include "bootstrap/lone_abort.h"
+#include "bootstrap/lone_ranks.h"
 #include "bootstrap/report_queue.h"
 #include "bootstrap/sources.h"
 #include "path/interfaces.h"
@@ -31,11 +32,15 @@ constexpr Duration kLauncherTimeout = 1s;         // for one that is busy or sto
 constexpr Duration kForAnAbortToSpread = 500ms;   // half of what the launcher then leaves this process
 constexpr Duration kBeforeTellingOthers = 100ms;  // of an abort; the launchers need about a millisecond
 
-// The inherited descriptor stays open, so that a start-up that failed can be tried again.
-Fd borrow(int control) {
+bool is_packet_socket(int descriptor) {
   int type = 0;
   socklen_t size = sizeof type;
-  if (getsockopt(control, SOL_SOCKET, SO_TYPE, &type, &size) != 0 || type != SOCK_SEQPACKET)
+  return getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &type, &size) == 0 && type == SOCK_SEQPACKET;
+}
+
+// The inherited descriptor stays open, so that a start-up that failed can be tried again.
+Fd borrow(int control) {
+  if (!is_packet_socket(control))
     fail(HALYARD_LAUNCH_FAILED,
          "descriptor {}, which leads to halyard run, was closed before this program started; a wrapper must pass it "
          "on, and a program that is not a rank must not inherit HALYARD_LAUNCHER_FD",
@@ -265,6 +270,7 @@ bool abort_through_own_launcher(int exit_status) {
 }
 
 std::unique_ptr<Bootstrap> open_launched(const Settings& settings, int control) {
+  if (!is_packet_socket(control)) LoneRanks::note_self(LoneRanks::Note::kRefused);
   return std::make_unique<Launched>(settings, control);
 }
 

@@ -33,8 +33,9 @@ LoneRanks::LoneRanks()
     : file_(make_memory_file(kLoneRanksFile, kLoneRankSlots * sizeof(pid_t))),
       mapping_(file_, Mapping::Access::kReadWrite) {}
 
-bool LoneRanks::take(pid_t child) {
-  return reinterpret_cast<std::atomic<pid_t>*>(mapping_.data() + slot_offset(child))->compare_exchange_strong(child, 0);
+bool LoneRanks::take(pid_t child, Note note) {
+  pid_t noted = child * static_cast<int>(note);
+  return reinterpret_cast<std::atomic<pid_t>*>(mapping_.data() + slot_offset(child))->compare_exchange_strong(noted, 0);
 }
 
 void LoneRanks::mark_stream(const Fd& pipe, bool takes_notes) {
@@ -48,17 +49,18 @@ bool LoneRanks::is_marked(int stream) {
   return mode == kMarkedPipe || mode == kPipeOfOne;
 }
 
-void LoneRanks::note_self() {
+void LoneRanks::note_self(Note note) {
   bool found = false;
   for (pid_t child = getpid(), parent = getppid(); parent > 0 && !found;
        child = std::exchange(parent, kernel_status_of(parent).value_or(KernelStatus{}).parent)) {
     search_for_memory_file(
         parent, kLoneRanksFile, Mapping::Access::kReadWrite, [&](const std::string&, const Fd& file) {
-          return found = pwrite(file.get(), &child, sizeof child, slot_offset(child)) == sizeof child;
+          const pid_t noted = child * static_cast<int>(note);
+          return found = pwrite(file.get(), &noted, sizeof child, slot_offset(child)) == sizeof child;
         });
   }
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
-    if (!found && mode_of_stream(stream) == kMarkedPipe) fchmod(stream, kNotedPipe & ALLPERMS);
+    if (!found && note == Note::kAlone && mode_of_stream(stream) == kMarkedPipe) fchmod(stream, kNotedPipe & ALLPERMS);
 }
 
 }  // namespace halyard

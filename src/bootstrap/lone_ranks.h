@@ -16,8 +16,11 @@ class LoneRanks {
  public:
   LoneRanks();
 
-  // Whether `child`, which has exited, has been noted. It is then forgotten, since its id may be used again.
-  bool take(pid_t child);
+  // A process has run alone, or has been refused since its socket to the launcher had been closed.
+  enum class Note { kAlone = 1, kRefused = -1 };
+
+  // Whether `child`, which has exited, has been so noted. It is then forgotten, since its id may be used again.
+  bool take(pid_t child, Note note = Note::kAlone);
 
   // For the launcher's end of a rank's output. That of a job of one rank takes no notes.
   static void mark_stream(const Fd& pipe, bool takes_notes);
@@ -26,7 +29,7 @@ class LoneRanks {
   static bool is_marked(int stream);
 
   // Notes this process with the nearest launcher among its ancestors, or else with the one that takes its output.
-  static void note_self();
+  static void note_self(Note note = Note::kAlone);
 
  private:
   Fd file_;

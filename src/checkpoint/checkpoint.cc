@@ -273,6 +273,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
   const bool is_of_a_call = reason == Reason::kUsual || reason == Reason::kMove;
   // Files that members remove for each other are noted only while all stand still.
   const bool meets_for_files = is_of_a_call && are_files_shared_;
+  if (is_of_a_call) outcome_.collective_calls = group().count_calls();
   if (reason != Reason::kLook) {
     const OwnWork work(session_);
     pacer_->on_save_began();
@@ -323,13 +324,16 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
   }
   const uint64_t warner = files.warning.empty() ? 0 : ~static_cast<uint64_t>(group().members().self());
   struct {
-    Unanimous position, siblings;
+    Unanimous position, siblings, collective_calls;
+    uint64_t are_calls_uncounted;
     SnapshotBarrier::Outcome barrier;
     uint64_t distance, choice, flush_error, first_warner, is_asked, has_closed_any, has_removed_anothers;
     RanksFiles::Words ranks_files;
     RecutVote::Words recut;
   } vote{Unanimous(position),
          Unanimous(siblings),
+         Unanimous(outcome_.collective_calls.value_or(0)),
+         !outcome_.collective_calls,
          met,
          outcome_.distance,
          outcome_.choice,
@@ -347,6 +351,11 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
   const OwnWork work(session_);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");
+  // A restart would forget that the calls had been shifted, and keep what they had computed.
+  if (vote.are_calls_uncounted == 0 && !vote.collective_calls.holds())
+    fail(HALYARD_MISMATCH,
+         "the members are out of step: they have made different numbers of collective calls before step {}",
+         outcome_.step);
   if (meets && (is_symmetric_ || outcome_.reason == Reason::kUsual)) barrier_->learn(vote.barrier);
   outcome_.has_missed_barrier = vote.barrier.is_missed != 0;
   outcome_.have_same_siblings = vote.siblings.holds();

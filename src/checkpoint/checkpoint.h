@@ -92,7 +92,8 @@ class Checkpoint {
     bool follows_cheap = false;  // the one before has skipped the directory
     RanksFiles::Words ranks_files{};
     Storage::Saved saved;
-    int flush_error = 0;  // any member's errno
+    int flush_error = 0;                         // any member's errno
+    std::optional<uint64_t> collective_calls{};  // on the group, as the save began
     bool has_missed_barrier = false;
     bool have_same_siblings = false;
   };

@@ -27,6 +27,10 @@ void Group::collectively(FunctionRef<void(AbortCheck)> body) {
     state_->break_for_mistake();
     fail(HALYARD_INVALID_ARGUMENT, "another thread is in a collective call on this group; make one at a time");
   }
+  const uint64_t earlier = calls_.load(std::memory_order_relaxed);  // the lock orders the writers
+  calls_.store(earlier + 1, std::memory_order_relaxed);
+  const std::thread::id self = std::this_thread::get_id();
+  if (std::exchange(caller_, self) != self && earlier > 0) has_several_callers_ = true;
   try {
     body(abort_check());
     agent().waits().note_success();

@@ -5,6 +5,8 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <thread>
 
 #include "collective/attachment.h"
 #include "collective/group_state.h"
@@ -48,6 +50,10 @@ class Group {
 
   // Runs one collective call. If it fails at this member alone, the group is broken so that the others stop waiting.
   void collectively(FunctionRef<void(AbortCheck)> body);
+  // How many of those have run. Nothing once several threads have made them, which may keep no step with each other.
+  std::optional<uint64_t> count_calls() const {
+    return has_several_callers_ ? std::nullopt : std::optional(calls_.load());
+  }
   // A collective call that carries no data.
   void agree(const CollectiveCall& call);
   // Runs the checks of a collective call's arguments. If they throw, the call has been refused.
@@ -84,7 +90,10 @@ class Group {
   TreeChannels channels_;
   Ring ring_{*this};
   Attachments attachments_;
-  std::mutex call_mutex_;  // held through a collective call
+  std::mutex call_mutex_;   // held through a collective call
+  std::thread::id caller_;  // of the latest
+  std::atomic<uint64_t> calls_ = 0;
+  std::atomic<bool> has_several_callers_ = false;
 };
 
 }  // namespace halyard

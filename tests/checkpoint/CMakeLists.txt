@@ -47,7 +47,7 @@ checkpoint_script_tests(inputs_test.py DeclaredInputs InputsOfTheSetUp LargeInpu
 checkpoint_script_tests(lone_objector_test.py LoneObjector)
 set_tests_properties(checkpoint.DeclaredLevels checkpoint.FunctionsInC PROPERTIES LABELS "") # these run no interpreter
 checkpoint_script_tests(format_3_test.py Format3 OldInnerLoopOfAnotherModel)
-checkpoint_script_tests(restores_test.py OneOfTwoDisks OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
+checkpoint_script_tests(restores_test.py OneOfTwoDisks OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks SkippedCall AbortWithZero NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
 function(checkpoint_known_bug bug shows)
   halyard_known_bug(checkpoint.${bug} ${ARGN} SHOWS "${shows}"
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python

@@ -3,7 +3,7 @@ import unittest
 from typing import Any
 
 from harness import Job
-from scripts import COUNT, Test
+from scripts import COUNT, PYTHON, Test
 
 # Each shot makes its own grid, and adds to the rank's block of an image.
 LATER_GRID = """
@@ -252,6 +252,50 @@ class MemoryOnOtherRanks(Test):
         for options, directory in ("--checkpoint-dir disk", ""), ("", "saved"):
             self.lines(self.start(ranks=1, options=options, DIRECTORY=directory))
             self.assertLess(max(map(float, self.lines(self.start(ranks=2, options=options, DIRECTORY=directory)))), 1.5)
+
+
+class SkippedCall(Test):
+    def test_no_restart_goes_on_from_what_the_shifted_calls_have_computed(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            u = np.zeros(1, int)
+            def advance(step):
+                if (halyard.rank(), halyard.incarnation(), step) != (1, 0, 2):
+                    u[...] += halyard.world.allreduce(step)
+                if step == 8:
+                    die_once()
+            checkpoint = halyard.Checkpoint({"u": u}, interval_steps=5)
+            def work(first):
+                for step in range(first, STEPS):
+                    checkpoint.step(step)
+                    advance(step)
+                    time.sleep(0.1)
+            checkpoint.run(work)
+            say("result", u[0])
+            halyard.finalize()""")
+        self.assertEqual(self.lines(self.start(ranks=2, options="--restarts 1"))[-1], "result 132")
+
+
+class AbortWithZero(Test):
+    def test_a_declared_file_is_whole_and_has_no_side_file(self) -> None:
+        self.write("""
+            halyard.init()
+            report = halyard.open_file("report", "w")
+            def advance(step):
+                print(step, file=report)
+                if step == 2:
+                    halyard.abort(0)
+            loop(halyard.Checkpoint({"u": np.zeros(1)}, interval_steps=1), advance)""")
+        self.lines(self.start(ranks=1))
+        self.assertEqual([(each.name, each.read_text()) for each in self.folder.glob("*report*")], [("report", "0\n1\n2\n")])
+
+    def test_a_caller_that_waits_in_mpi_finalize_has_not_failed(self) -> None:
+        self.write("""
+            from mpi4py import MPI
+            halyard.init(*[MPI.COMM_WORLD] * int(os.environ["COMMUNICATOR"]))
+            halyard.abort(0) if halyard.rank() == 1 else time.sleep(600)""")
+        for communicator, wrapper in (0, "exec {}"), (1, "{} | cat"):
+            self.lines(self.start("-c", wrapper.format(f"{PYTHON} main.py"), program="sh", ranks=2, HALYARD_GRACE="2s", COMMUNICATOR=communicator))
 
 
 class NeverMeeting(Test):

@@ -47,6 +47,10 @@ class LastProgram(EndingsTest):
             self.expect(self.run_job(ranks, *inside('"$@" | cat', FINISHER, "early", signal.SIGKILL.value)), 1, "died without finalizing")
             self.expect(self.run_job(ranks, *inside('HALYARD_HEAP_SIZE=some "$@" | cat', MEMBER)), 9, "exited with status 9")
 
+    def test_nor_one_that_it_has_caused_by_closing_the_socket(self) -> None:
+        wrapper = sys.executable, "-c", "import subprocess, sys; subprocess.run(sys.argv[1:])"
+        self.expect(self.run_job(1, *wrapper, MEMBER), 1, "its wrapper had closed the socket")
+
     def test_nor_that_it_has_not_waited_for_the_program(self) -> None:
         self.assertNotEqual(self.run_job(2, "setsid", MEMBER).wait(), 0)
 

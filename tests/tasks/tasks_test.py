@@ -246,8 +246,8 @@ class Releases(TaskTest):
 
 
 class HiddenScripts(Releases):
-    def test_one_that_a_wrapper_calls(self) -> None:
-        (self.folder / "wrapper").write_text("current/executable\n")
+    def test_one_whose_name_a_wrapper_puts_together(self) -> None:
+        (self.folder / "wrapper").write_text("release=current; $release/executable\n")
         self.assertEqual(self.survey("1", 2, "sh wrapper"), 2)
         self.assertNotEqual(self.survey("2", 2, "sh wrapper"), 0, "no task of the other script has run")
 
@@ -261,6 +261,15 @@ class LinkedScripts(Releases):
             with self.subTest(command):
                 shutil.rmtree(self.folder / "disk", ignore_errors=True)
                 self.assertEqual([self.survey("1", 2, command), self.survey("2", 2, command), self.survey("1", 3, command)], [2, None, 1])
+
+    def test_so_is_one_that_a_wrapper_calls_or_that_is_a_module(self) -> None:
+        (self.folder / "wrapper").write_text("sh -e ./inner\n")
+        (self.folder / "inner").write_text("true && current/executable | cat\n")
+        for command in "sh wrapper", "sh -c true;current/executable", "python3 -m current.shot":
+            with self.subTest(command):
+                shutil.rmtree(self.folder / "disk", ignore_errors=True)
+                self.assertEqual([self.survey("1", 2, command), self.survey("2", 2, command), self.survey("1", 3, command),
+                                  self.survey("2", 4, command, HALYARD_SAME_WORK="on"), self.survey("2", 5, command)], [2, None, 1, 1, 1])
 
     def test_it_may_be_called_the_same_work_once(self) -> None:
         command = "sh current/plain"

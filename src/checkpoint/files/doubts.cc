@@ -19,7 +19,7 @@ void Doubts::announce(Agent* agent) {
   print(names);
   if (agent && agent->bootstrap().launch().page)
     agent->bootstrap().report({.kind = Report::Kind::kFileInDoubt}, {});
-  else if (!agent || !report_to_own_launcher({.kind = Report::Kind::kFileInDoubt}))
+  else if (!report_to_own_launcher({.kind = Report::Kind::kFileInDoubt}))
     is_status_owed_ = true;
 }
 

@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "bootstrap/sources.h"
 #include "checkpoint/files/children.h"
 #include "checkpoint/files/open_watch.h"
 #include "checkpoint/files/output.h"
@@ -267,14 +268,22 @@ void OutputFiles::watch_exit() {
 // Only the status shows that the program has done all its work. glibc lets a handler call exit again.
 void OutputFiles::at_exit(int status) {
   if (exit_watcher_ != getpid()) return;
-  if (status != 0) return;
+  if (status != 0 && !has_aborted_with_0_) return;
   std::unique_lock lock(mutex_);
   is_exiting_well_ = true;
   error_of([&] { watch_.tell_rehearsal(); });
   if (has_failed_) return;
-  const std::optional<Error> error = error_of([&] { declared_.end(is_finalized_); });
+  // A job may succeed with no halyard_finalize, and each rank must then judge by its own log.
+  const bool is_last_word = !is_finalized_ && (has_aborted_with_0_ || (loops_.empty() && watch_.has_gone_back()));
+  const std::optional<Error> error = error_of([&] {
+    if (is_last_word && watch_.has_gone_back()) watch_.look(see_open_files());
+    if (is_last_word) declared_.finalize(), watch_.judge(nullptr, true);
+    declared_.end(is_finalized_ || has_aborted_with_0_);
+  });
+  if (error && has_aborted_with_0_)
+    report_to_own_launcher({.kind = Report::Kind::kFileInDoubt});  // its status is ignored
   if (error) std::fprintf(stderr, "halyard: %s\n", error->what());
-  if (!is_finalized_ && !error) return;
+  if (!is_finalized_ && !is_last_word && !error) return;
   doubts_.announce(nullptr);
   lock.unlock();
   if (error || doubts_.is_status_owed()) std::exit(kFileInDoubtStatus);

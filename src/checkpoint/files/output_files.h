@@ -50,6 +50,7 @@ class OutputFiles {
   void leave_loop(uint64_t loop);
   // halyard_finalize has succeeded so far, or has failed.
   void finalize(Agent& agent);
+  void note_abort_with_0() { has_aborted_with_0_ = true; }  // it stands for that, once the process exits
   // Once every rank has come that far. It is collective, unless `world` is null.
   void judge(Agent& agent, Group* world);
   void note_failure() { has_failed_ = true; }
@@ -84,6 +85,7 @@ class OutputFiles {
   std::atomic<bool> has_failed_ = false;
   bool has_gone_on_ = true;  // since the latest restore
   bool is_finalized_ = false, is_exiting_well_ = false;
+  std::atomic<bool> has_aborted_with_0_ = false;
   pid_t exit_watcher_ = 0;
 };
 

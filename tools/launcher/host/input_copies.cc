@@ -29,7 +29,8 @@ bool InputCopies::update(const Record& record) {
   }
   // The other hosts wait too, since their ranks would time out in halyard_init.
   const Token reader = record.worlds.at(0).share_of(0).host;
-  const bool is_ready = (sources_.empty() && !awaits_first_copies_) || now() - moved_at_ > host_.settings.startup_timeout / 2;
+  const bool is_ready =
+      (sources_.empty() && !awaits_first_copies_) || now() - moved_at_ > host_.settings.startup_timeout / 2;
   forgoes_copies_ = reader == host_.token && is_ready && is_awaited_;
   return reader == host_.token ? is_ready : !is_awaited_ || record.member(reader)->forgoes_input;
 }

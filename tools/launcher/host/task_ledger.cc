@@ -6,6 +6,7 @@
 
 #include "archive/names.h"
 #include "base/digest.h"
+#include "launcher/host/hidden_links.h"
 #include "launcher/host/narrator.h"
 #include "launcher/process/thresholds.h"
 
@@ -70,6 +71,7 @@ TaskLedger::TaskLedger(const Host& host, const std::vector<std::string>& command
                                    host.options.hosts > 1 && !host.options.spare};
   survey.command.has_disk_in_folder = host.has_disk_in_folder;
   survey.links = linked_programs(command);
+  survey.hidden_links = links_named_in_scripts(command);
   survey.inputs = host.options.surveyed_inputs;
   survey.has_no_input = survey.inputs.empty() && !host.settings.inputs.empty();
   survey.redone = redone_;

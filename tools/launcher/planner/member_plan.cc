@@ -223,7 +223,8 @@ Entry plan_members(const Situation& situation) {
     member.shunned |= seen.report.is_slow && member.index != kNoHost && record.restarts > 0 && entry.empty() &&
                       !situation.is_pinned(host) && situation.has_free_spare();
     if (!known || member.leaving != known->leaving || member.proven != known->proven ||
-        member.has_input != known->has_input || member.forgoes_input != known->forgoes_input || member.shunned != known->shunned)
+        member.has_input != known->has_input || member.forgoes_input != known->forgoes_input ||
+        member.shunned != known->shunned)
       entry.push_back(SetMember{member});
   }
   return entry;

@@ -61,6 +61,7 @@ void Children::reap() {
     } else {
       unreaped_.erase(child);
       if (lone_ranks_.take(pid)) process.note_started_alone();
+      if (lone_ranks_.take(pid, LoneRanks::Note::kRefused)) process.note_refused_program();
       if (const auto slot = slots_.find(&process); slot != slots_.end() && orphan_killer_.has_killed(slot->second))
         process.note_killed_by_guard();
       ended.emplace_back(&process, status);

@@ -74,6 +74,7 @@ class LocalRanks {
   PmixServer& pmix() { return pmix_.value(); }
   // The inodes of those that the ranks, and their descendants, have open. It is slow.
   std::set<ino_t> sockets() const;
+  bool is_in_mpi(Rank rank) { return pmi_.is_unfinished(rank) || pmix().is_unfinished(rank); }
   bool use_mpi() { return pmi_.is_used() || pmix().is_used(); }
   // Nothing is running or dumping core, and nothing is about to start.
   bool empty() const { return processes_.empty() && dumping_.empty() && queue_.empty(); }

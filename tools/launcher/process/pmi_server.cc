@@ -96,7 +96,8 @@ std::string PmiServer::answer(Rank rank, const PmiLine& request) {
   }
   if (command == "init") {
     Client& client = clients_.at(rank);
-    if (std::exchange(client.user, client.sender) != client.sender && is_unfinished(rank)) listener_.on_mpi_deserted(rank);
+    if (std::exchange(client.user, client.sender) != client.sender && is_unfinished(rank))
+      listener_.on_mpi_deserted(rank);
     client.use = Use::kUnfinished;
     return fmt::format("cmd=response_to_init pmi_version=1 pmi_subversion=1 rc={}",
                        request.field("pmi_version") == "1" ? 0 : -1);

@@ -190,7 +190,7 @@ void RankProcess::conclude(const WrappedMember& member, bool had_finalized) {
   std::optional<int> status = member.exit_status;
   if (const std::optional<int> known = member.wait_status)
     status = WIFEXITED(*known) ? std::optional(WEXITSTATUS(*known)) : std::nullopt;
-  if (member.pid == quitter_ && (status || !member.wait_status)) status = 0;
+  if (member.pid == quitter_ && (status || !member.wait_status || was_aborter_killed_)) status = 0;
   if (status != 0 && !member_failure_ && !killed()) member_failure_ = {status, had_finalized};
   has_outlived_program_ |= status == 0 && member.pid == member_pid_;
 }
@@ -281,6 +281,14 @@ void RankProcess::finish() {
   kill_leftovers(wait_status_.value());
   const ExitHandler on_exit = on_exit_;  // a copy, since it may destroy this object
   on_exit(*this, wait_status_.value());
+}
+
+void RankProcess::kill_aborter_at(Time deadline) {
+  aborter_killer_.set(deadline - now(), [this] {
+    if (!is_aborter_running()) return;
+    was_aborter_killed_ = true;
+    ::kill(quitter_, SIGKILL);
+  });
 }
 
 bool RankProcess::is_aborter_running() const {

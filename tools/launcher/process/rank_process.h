@@ -107,6 +107,9 @@ class RankProcess {
   // It has started a job of one in a cleared environment, and has not also joined this job, as one with a helper would.
   bool ran_alone() const { return has_started_alone_ && !reached_init_; }
   void note_started_alone() { has_started_alone_ = true; }
+  // Likewise, its wrapper has closed the socket, so that halyard_init has failed.
+  bool was_program_refused() const { return has_refused_program_ && !reached_init_; }
+  void note_refused_program() { has_refused_program_ = true; }
   bool is_resilient() const { return is_resilient_; }
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
   const std::set<uint64_t>& loop_threads() const { return loop_threads_; }
@@ -123,12 +126,16 @@ class RankProcess {
   std::optional<int> member_exit_status() const { return member_exit_status_; }  // if it has called exit
   const std::optional<MemberFailure>& member_failure() const { return member_failure_; }
   // One that had not joined has failed, and no other of the script's is running.
-  bool has_lost_a_program() { return stage_ == Stage::kOutside && predecessors_.failure() && !predecessors_.is_any_left_running(); }
+  bool has_lost_a_program() {
+    return stage_ == Stage::kOutside && predecessors_.failure() && !predecessors_.is_any_left_running();
+  }
   bool has_open_loop() const { return open_loops_ > 0; }
   // An earlier program of its script has left one, and had not finalized.
   bool has_deserted_a_loop() const { return has_deserted_a_loop_; }
   bool has_aborted_with_0() const { return quitter_ != 0; }
   bool is_aborter_running() const;  // that one
+  // It kills only that one, whose death is then no failure.
+  void kill_aborter_at(Time deadline);
   bool is_wrapped() const { return (quitter_ != 0 ? quitter_ : member_pid_) != pid_; }
   // The member of its latest job has exited with 0.
   bool has_outlived_program() const { return has_outlived_program_; }
@@ -191,6 +198,7 @@ class RankProcess {
   Timer wrapper_deadline_{loop_};
   Timer group_poller_{loop_};
   Timer member_poller_{loop_};
+  Timer aborter_killer_{loop_};
   Time deadline_ = kNever;
   Duration stop_excused_{};
   bool is_in_long_stop_ = false;
@@ -207,6 +215,7 @@ class RankProcess {
   pid_t finalized_pid_ = 0;
   pid_t quitter_ = 0;  // the process that has aborted with 0
   uint64_t open_loops_ = 0;
+  bool was_aborter_killed_ = false;
   bool has_deserted_a_loop_ = false;
   bool has_outlived_program_ = false;
   std::set<uint64_t> loop_threads_;
@@ -214,6 +223,7 @@ class RankProcess {
   uint64_t held_up_by_ = 0;
   bool reached_init_ = false;
   bool has_started_alone_ = false;
+  bool has_refused_program_ = false;
   bool is_resilient_ = false;
   bool was_killed_by_guard_ = false;
   bool will_rejoin_ = false;

@@ -30,7 +30,8 @@ bool is_input_awaited(const Record& record) {
   const World& world = record.worlds.at(0);
   const Member* reader = record.member(world.share_of(0).host);
   if (!reader) return false;
-  if (world.incarnation == 0 && record.input == InputKind::kFile) return !reader->has_input || is_input_spreading(record);
+  if (world.incarnation == 0 && record.input == InputKind::kFile)
+    return !reader->has_input || is_input_spreading(record);
   return world.incarnation > 0 && !reader->has_input &&
          std::ranges::any_of(record.members, [](const auto& each) { return each.second.has_input; });
 }

@@ -29,7 +29,8 @@ struct Member {
   bool stalled = false;   // its disk does not answer, or it lacks ports, so it is given no ranks
   bool unpinned = false;  // so many starts have failed there that a file on its own disk no longer holds its ranks
   bool forgoes_input = false;  // it has rank 0, and no longer waits for copies of the input
-  HALYARD_FIELDS(applicant, index, has_input, forgoes_input, leaving, shunned, proven, blames, silent, sick, stalled, unpinned)
+  HALYARD_FIELDS(applicant, index, has_input, forgoes_input, leaving, shunned, proven, blames, silent, sick, stalled,
+                 unpinned)
 
   Token token() const { return applicant.contact.token; }
   bool stays() const { return leaving == Leaving::kNo; }

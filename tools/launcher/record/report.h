@@ -140,7 +140,7 @@ struct HostReport {
   std::string doubt;            // why it can at best end with kFileInDoubtStatus
   std::string objection;        // why a restart would fail, so that none is to be made by choice
   bool has_input = false;       // as in Member
-  bool forgoes_input = false;  // likewise
+  bool forgoes_input = false;   // likewise
   DoneTasks done_earlier;       // what its disk knows of tasks that the record has yet to begin
   Redos own_redo{};             // as this launcher has dated --redo, until the record has it
   bool doubts_ledger = false;   // that may be another command's, so no task is to begin

@@ -24,6 +24,7 @@ struct LedgerPage {
   archive::Inputs inputs{};   // and so do these
   record::TaskMarks marks{};  // the two that are kept come next, unless the file is too old
   uint64_t began = 0;         // and then this
+  ProgramLinks hidden_links{};  // and these
   HALYARD_FIELDS(format, work, done)
 
   record::DoneTasks tasks() const { return {done, redos, marks, began}; }
@@ -70,6 +71,7 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   if (!body.empty()) encoding::take(body, page.marks.in_doubt);
   if (!body.empty()) encoding::take(body, page.marks.with_own_inputs);
   if (!body.empty()) encoding::take(body, page.began);
+  if (!body.empty()) encoding::take(body, page.hidden_links);
   return page;
 }
 
@@ -79,6 +81,13 @@ bool is_ledger(const std::string& name) {
 
 std::string options_of(const TaskLedger::Survey& survey) {
   return fmt::format("--ranks-per-task {} -- ", survey.ranks_per_task);
+}
+
+std::string of_other_links(const std::string& earlier, const std::string& present) {
+  return fmt::format(
+      "was saved by another program: with {}, and this has {}. Give this work a directory of its own. If it is the "
+      "same work, run it with HALYARD_SAME_WORK=on",
+      earlier, present);
 }
 
 bool has_checkpoints(const std::filesystem::path& directory) {
@@ -167,12 +176,13 @@ struct TaskLedger::State {
     if (auto words = difference(earlier.command, page.command)) return words;
     if (const auto words = earlier.inputs.empty() ? std::nullopt : archive::difference(earlier.inputs, page.inputs))
       return fmt::format("{}. {}", *words, archive::kCureForOtherInput);
+    for (const auto& [name, file] : earlier.hidden_links)
+      if (const auto present = survey.hidden_links.find(name);
+          present != survey.hidden_links.end() && present->second != file)
+        return of_other_links(fmt::format("{} -> {}", name, file), fmt::format("{} -> {}", name, present->second));
     if (!earlier.links || *earlier.links == survey.links) return std::nullopt;
     const auto named = [](const std::string& links) { return links.empty() ? "no link" : links; };
-    return fmt::format(
-        "was saved by another program: with {}, and this has {}. Give this work a directory of its own. If it is the "
-        "same work, run it with HALYARD_SAME_WORK=on",
-        named(*earlier.links), named(survey.links));
+    return of_other_links(named(*earlier.links), named(survey.links));
   }
 
   bool has_followed(const LedgerPage& earlier, std::span<const SameWork> known) const {
@@ -239,6 +249,7 @@ struct TaskLedger::State {
     encoding::put(body, page.marks.in_doubt);
     encoding::put(body, page.marks.with_own_inputs);
     encoding::put(body, page.began);
+    encoding::put(body, survey.hidden_links);
     const uint64_t checksum = digest(body);
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
     require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <map>
 #include <mutex>
 
 #include "archive/inputs.h"
@@ -21,15 +22,19 @@ std::vector<std::filesystem::path> old_ledgers_in(const std::filesystem::path& d
 // What the whole ones say.
 record::TaskSet done_tasks_in(const std::filesystem::path& directory);
 
+// Where each of some names leads.
+using ProgramLinks = std::map<std::string, std::string>;
+
 class TaskLedger {
  public:
   struct Survey {
     int ranks_per_task = 0;
     std::vector<std::string> words;  // as they were typed
     CommandIdentity command;
-    bool is_same_work = false;  // as that of any command whose files it finds
-    bool may_doubt = false;     // other hosts' disks may show that another command was the same work
-    std::string links{};        // by which its arguments name programs
+    bool is_same_work = false;    // as that of any command whose files it finds
+    bool may_doubt = false;       // other hosts' disks may show that another command was the same work
+    std::string links{};          // by which its arguments name programs
+    ProgramLinks hidden_links{};  // and those by which its scripts do
     archive::Inputs inputs{};
     bool has_no_input = false;  // and has said so
     record::TaskSet redone{};   // what the files say of these is dropped

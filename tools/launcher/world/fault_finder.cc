@@ -228,7 +228,7 @@ RankFacts FaultFinder::facts_of(const RankProcess& process) const {
   return {.has_hidden_failure = process.member_failure() || process.core_signal() != 0,
           .was_cut_short = !process.unfinished_work().empty(),
           .is_out_of_job = is_at_fault(process.rank()) || process.rank() == mpi_aborter_,
-          .ran_alone = process.ran_alone() && start_.world.ranks > 1,
+          .ran_alone = (process.ran_alone() && start_.world.ranks > 1) || process.was_program_refused(),
           .keeps_checkpoints = process.keeps_checkpoints(),
           .has_open_loop = process.has_open_loop() || process.has_deserted_a_loop(),
           .has_finalized = process.has_finalized() && !process.has_deserted_a_loop(),
@@ -273,8 +273,10 @@ bool FaultFinder::on_exit(RankProcess& process, int wait_status, PmiServer::Use 
             false);
       break;
     case Shortfall::kRanAlone:
-      find(blame(Cause::Kind::kFatal, process,
-                 {"ran as a job of one, since its wrapper did not pass the environment on"}));
+      find(blame(
+          Cause::Kind::kFatal, process,
+          {process.was_program_refused() ? "could not join, since its wrapper had closed the socket to halyard run"
+                                         : "ran as a job of one, since its wrapper did not pass the environment on"}));
       break;
   }
   return shortfall == Shortfall::kNone;
@@ -383,7 +385,9 @@ void FaultFinder::on_mpi_deserted(Rank rank) {
   if (is_closed_ || was_aborted_ || rank == mpi_aborter_ || deserted_.pending()) return;
   deserted_.set(kForWrapperToExit, [this, rank] {
     if (RankProcess* process = ranks_.find(rank); process && !is_closed_)
-      judge(blame(Cause::Kind::kExit, *process, {"has gone on in its script, though its MPI program had not finalized"}), false);
+      judge(
+          blame(Cause::Kind::kExit, *process, {"has gone on in its script, though its MPI program had not finalized"}),
+          false);
   });
 }
 

@@ -19,10 +19,12 @@ Shortfall Tally::shortfall_of(const RankFacts& rank, Notice notice) {
   return rank.ran_alone ? Shortfall::kRanAlone : Shortfall::kNone;
 }
 
-// The abort stands for the program's finalize and for its status, and for nothing else.
+// The abort stands for the program's finalize and for its status, and for nothing else. One that calls MPI_Finalize on
+// its way out waits there for ranks that have gone, until it is killed.
 bool Tally::spoils_abort(const RankFacts& rank, Notice notice) {
   if (!rank.must_finish_after_abort()) return false;
-  const bool is_programs_own_status = !rank.is_wrapped && rank.status == RankFacts::Status::kError;
+  const bool is_programs_own_status =
+      !rank.is_wrapped && (rank.status == RankFacts::Status::kError || rank.is_mpi_unfinished);
   const RankFacts excused{.status = is_programs_own_status ? RankFacts::Status::kZero : rank.status,
                           .has_hidden_failure = rank.has_hidden_failure,
                           .was_cut_short = rank.was_cut_short};

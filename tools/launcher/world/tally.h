@@ -20,7 +20,7 @@ struct RankFacts {
   bool was_cut_short = false;       // a process that it had left at work has been killed
   bool is_out_of_job = false;
   bool is_mpi_unfinished = false;
-  bool ran_alone = false;  // as a job of one, in a job of several
+  bool ran_alone = false;  // its wrapper has kept its program from the job
   bool keeps_checkpoints = false;
   bool has_open_loop = false;
   bool has_finalized = false;

@@ -221,8 +221,8 @@ Duties::Facts WorldPart::facts(const Record& record, const Circumstances& circum
           .watched = is_watched(),
           .congested = is_running() && run_->times.is_congested(now),
           .waits_in_init = ranks_.count(is_in_init) > 0,
-          .can_start = ready == all && circumstances.has_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
-                       has_slots && !circumstances.lacks_ports,
+          .can_start = ready == all && circumstances.has_input && !circumstances.awaits_vote && !circumstances.stop &&
+                       !notice_ && has_slots && !circumstances.lacks_ports,
           .readiness = readiness(world.move, now),
           .works_apart = ranks_.count(works_apart) > 0,
           .computes = run_ && run_->work_watch.computes(),
@@ -362,9 +362,13 @@ void WorldPart::settle_abort_with_0(const record::World& world) {
 }
 
 // The caller has its grace to run its exit handlers, and a script has as long as it would have after any success.
-Time WorldPart::end_after_abort_with_0(const RankProcess& process, Time usual) const {
+Time WorldPart::end_after_abort_with_0(RankProcess& process, Time usual) {
   if (!run_->fault_finder.facts_of(process).must_finish_after_abort()) return usual;
-  return process.is_aborter_running() ? run_->times.closed_at() + std::max(host_.settings.grace, kAfterAbort) : kNever;
+  if (!process.is_aborter_running()) return kNever;
+  const Time end = run_->times.closed_at() + std::max(host_.settings.grace, kAfterAbort);
+  if (!process.is_wrapped() || !ranks_.is_in_mpi(process.rank())) return end;
+  process.kill_aborter_at(end);
+  return kNever;
 }
 
 // Until the last survivor has called halyard_rejoin, its host cannot begin to start any rank. A new process then

@@ -102,7 +102,7 @@ class WorldPart final : LocalRanks::Listener {
   void add_inputs(const Fd& file);
   std::optional<Cause> conclude();
   void settle_abort_with_0(const record::World& world);
-  Time end_after_abort_with_0(const RankProcess& process, Time usual) const;
+  Time end_after_abort_with_0(RankProcess& process, Time usual);
   void time_rejoining(const record::World& world);
   void watch_mpi(const Record& record);
   void close(const Cause& cause, Time now);
