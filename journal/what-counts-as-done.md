@@ -4,7 +4,7 @@
 Three places decided on success. `FaultFinder::on_exit` looked at a rank's status, `WorldPart::advance` at the output, and the planner took an abort with 0 for the ending without asking either. None had a direct test.
 
 **The choice.** `Tally`, in tools/launcher/world, is told of each exit, notice and closing, and is the only thing that says "done". It does no I/O.
-`launch.Tally` plays all 1,957 histories of two exits, two stages of a notice and two kinds of closing, for each of 400 pairs of endings and nine states of the checks, against a model that sees the whole history at once. It takes 0.1 s.
+`launch.Tally` plays all 1,957 histories of two exits, two stages of a notice and two kinds of closing, for each of 441 pairs of endings and nine states of the checks, against a model that sees the whole history at once. It takes 0.1 s.
 The model's table of endings is model-labelled. It shows that the order of events changes no verdict, and that none is left open. Whether the facts are gathered rightly is for `done_test.py` and the scripts.
 
 ## What a rank leaves behind
@@ -31,6 +31,7 @@ The caller's host could have held the abort back until its script had ended. But
 So the record *closes* the incarnation for it, as for a failure, and ends it only once every host has sent a *settlement*: its ranks have gone, the scripts that count have ended with 0, and its output is written.
 A script counts if its program called the abort or exited with 0, since any PE may be the one that stores the result. It costs one more entry of the record. A host that is lost in between now fails the job, where it used to succeed.
 
+A caller that has MPI open may wait in `MPI_Finalize` for the ranks that were killed, as mpi4py does at every exit. It is killed after its grace, and has not failed.
 `MPI_Abort` is left as `mpirun` has it: the program never exits by itself, so its script cannot go on.
 
 ## An exit inside a loop

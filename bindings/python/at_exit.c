@@ -16,7 +16,7 @@ enum { kGraceSeconds = 2 };
 typedef void (*exit_handler)(void);
 
 static struct {
-  halyard_status (*finalize)(void);
+  halyard_status (*finalize)(int exit_status);
   halyard_status (*resign)(void);
   const halyard_error* (*last_error)(void);
 } library;
@@ -47,7 +47,7 @@ static void fail(int status, void* unused) {
 
 static void finalize(int status, void* unused) {
   if (status != 0) halyard_python_begin_grace();
-  const halyard_status outcome = library.finalize();
+  const halyard_status outcome = library.finalize(status);
   if (outcome == HALYARD_OK || outcome == HALYARD_NOT_STARTED) return; /* a __del__ may have finalized meanwhile */
   fprintf(stderr, "halyard.finalize: %s\n", library.last_error()->message);
   fail(status, unused);
@@ -55,7 +55,7 @@ static void finalize(int status, void* unused) {
 
 static void exit_with_chosen_status(void) { exit(chosen_status); }
 
-HALYARD_API void halyard_python_use_library(halyard_status (*finalize_job)(void), halyard_status (*resign)(void),
+HALYARD_API void halyard_python_use_library(halyard_status (*finalize_job)(int), halyard_status (*resign)(void),
                                             const halyard_error* (*last_error)(void)) {
   library.finalize = finalize_job;
   library.resign = resign;

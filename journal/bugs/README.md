@@ -9,14 +9,15 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 - [A recut filled ghost cells that stood for nothing](recut-fills-unused-ghost-cells.md)
 - [Undeclared files pass, or fail, at the edges of the proof](undeclared-files-at-their-edges.md)
-- [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
-- [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
 - [Some saves by hand, and added files, can still repeat or lose a line](saves-by-hand-and-added-files.md)
 - [On a full disk, gfortran drops output that is not declared, or with a static runtime](output-on-a-disk-that-was-full.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [Guesses about undeclared files erred both ways, and some calls cannot be seen](guesses-about-undeclared-files.md)
 - [A machine that wakes from a pause lets its old ranks write to files](pause-that-stops-the-clock.md)
 - [Notices that end before the parts have been sent lose a checkpoint](fetch-keeps-its-first-source.md)
+- [A member that skips an exchange stays one behind](left-out-collective.md)
+- [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
+- [A survey misses a new program whose name a script puts together](survey-of-a-linked-script.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
 - [With gfortran 15 and later, an array's allocatable components go unseen](fortran-newer-compilers.md)
@@ -27,7 +28,6 @@ These can hang or end a job, or cost time:
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [One host's network ended a job, or was reported late](one-bad-host-and-the-network.md)
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)
-- [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)
 - [A drain waits 10 s for a group that has finished its shot](drain-between-shots.md)
 - [The watch on files troubled right programs](watch-troubles-right-programs.md)
 - [A line that spans a save can be split](unfinished-line-at-a-save.md)
@@ -96,7 +96,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Admitted faults of restores and of the launcher that stay](launcher-cases-that-stay.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
-- [A survey of another script ran no task, and ended with 0](survey-of-a-linked-script.md)
 - [A job resumes though its input has changed](another-commands-state.md)
 - [Swapped time levels pass if no grid exchanges them](swapped-levels-at-a-restart.md)
 - [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
@@ -104,7 +103,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
 - [A program that is called by a link of another name does not resume](program-called-by-a-link.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
-- [A member that never makes a collective call stays one call behind](left-out-collective.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
 - [A rank that has no descriptor for a second leaves the job](no-descriptor-for-a-path.md)
 - [Without userfaultfd, a stopped writer costs itself or its target](no-userfaultfd.md)
@@ -113,7 +111,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)
 - [A replacement can start after an abort](late-abort.md)
-- [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
 
 ## Fixed
@@ -138,6 +135,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job that has shrunk loses its checkpoint with under a third of its machines](shrunk-job-loses-its-checkpoint-with-a-rack.md)
 - [A job that shrank left snapshots of two shapes](shrinking-mixed-the-ranks-snapshots.md)
 - [A recut swapped two fields, and filled traces with heap memory](recut-took-state-unchecked.md)
+- [A Python rank's `sys.exit(3)` is reported as a healthy rank's status 1](python-error-exit-blames-another-rank.md)
+- [Work counts as done, or is given up, wrongly](what-counts-as-done.md)
+- [A PE that leaves early with 0 is reported as failed to the others, yet the job ends with 0](shmem-pe-that-leaves-early-gives-status-0.md)
 - [A cut-off rank that resigns runs on beside its successor](resigned-rank-outlives-a-cut.md)
 - [A cut-off rank that sent no bad news was never stopped](exec-behind-a-cut-is-never-stopped.md)
 - [Two hosts that were cut apart ended with their relay](draining-the-relay-ends-the-job.md)

@@ -27,3 +27,8 @@ Now that failure is final, if the waiting program could have been let into the j
 A second failure during the mixed run still restarts the job, but not to a status of 0. Either [the restart refuses the mixed checkpoint](two-programs-in-one-checkpoint.md), or the second run is refused for having an object like the first's. Both were run by hand. Unlike objects cannot be made together.
 A later job can resume the mixed checkpoint from a disk, if the user disregards the message.
 A library preloaded into the shell could see the death itself. It was not built, since it would enter every wrapper of every job, and still miss static shells and containers.
+
+**Fourth fix.** The launcher can see that death without entering the shell. Every 0.25 s it opens a pidfd for the children of each rank that is in no job. If one is killed, and a program of the same name then joins, the rank has failed, and nothing is mixed.
+A killed program of another name fails nothing, since a script may kill its helpers, and `halyard_init` refuses that mixture anyway. A case of `checkpoint.OwnRestarts` printed a sum of both runs before. It costs one read of `/proc` for each such process, for up to 128 ranks in each look.
+
+**Open.** The look misses a run that dies within 0.25 s, and any on a kernel before 6.15, which keeps no status. A run that exits with an error may be a script's test, and so is not counted. `known_bug.mixed_runs` shows the first.

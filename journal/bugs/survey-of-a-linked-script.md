@@ -9,7 +9,11 @@ Links to data do not count, since one to a scratch disk may change with every jo
 
 **Test.** `tasks.LinkedScripts`.
 
-**What has no fix.** The launcher does not see a program that is no word of the command, as inside a wrapper or `sh -c`, or behind `python3 -m`. To learn of it, it would have to run a task that is done.
-A survey whose link has not changed has the same words, and must skip those tasks. `known_bug.survey_of_a_hidden_script` shows it.
+**Second fix.** This page had said that a program which is no word of the command could never be seen. But its name usually stands in a shell script, or after `sh -c` or `python3 -m`.
+The launcher now reads up to 32 such scripts, and the list says where each program behind a link lay. A name that both jobs have, and that leads elsewhere, refuses the later one. `tasks.LinkedScripts` has three such commands.
+
+**Weighed.** Each task's `halyard_init` knows its program, but not the link by which it was called, and many tasks never call it.
+
+**Open.** A name that a script puts together, as in `$release/solve`, is known only by running the script, and so by running a task that is done. `known_bug.survey_of_a_hidden_script` shows it.
 
 Such a program can be [declared as an input](../declared-inputs.md), which follows links, and a resumed survey with no input says that it has not checked any. `checkpoint.InputsOfSurveys` tests both.

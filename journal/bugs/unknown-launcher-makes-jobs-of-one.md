@@ -31,4 +31,5 @@ A program can check `halyard_size`.
 **Cost.** To run jobs of one under `halyard run` on purpose, remove `HALYARD_LAUNCHER_FD`, `HALYARD_RANK`, `PMI_FD` and `PMI_SIZE`, and not the whole environment.
 A process that starts alone lists its ancestors' descriptors once.
 
-**Closed** as a [limit](../../docs/semantics.md#conditions), and its expected failure has gone. A program can check `halyard_size`.
+**Open,** with no fix. Each case above has a right twin whose processes see the very same, so any rule that refuses one refuses the other. Only the user could tell them apart, as by an option that demands a size, and a program can already check `halyard_size`.
+The same holds for [an Open MPI 5 program that never calls Halyard](open-mpi-5-runs-alone.md), behind a wrapper that hides its warning: to the launcher it is a plain command that exits with 0.

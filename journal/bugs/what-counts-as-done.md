@@ -4,7 +4,7 @@ Models found these, testing 37323776 as its users would. The paths and lines are
 
 **The common cause.** The launcher decided in several places that a rank or a task had succeeded, and each looked at only a part of what that needs. Now one function decides: [what-counts-as-done](../what-counts-as-done.md) has the options and the costs.
 
-Each script is [a test](../../tests/open/README.md), `fixed_bug.NAME`, unless its row is open.
+Each script is [a test](../../tests/open/README.md), `fixed_bug.NAME`.
 
 ## Lost data, a wrong result or a false success
 
@@ -12,7 +12,7 @@ Each script is [a test](../../tests/open/README.md), `fixed_bug.NAME`, unless it
 |---|---|---|---|
 | [`done-task-is-skipped-though-its-input-changed`](../../tests/open/endings/done-task-is-skipped-though-its-input-changed.py) | No fault. A survey has its model in `--input`, and each task gives its own shot's data to `add_input`. One task fails on a bad file. The user corrects that and a done task's file, and submits it again. The done task is skipped, its image is of the old data, and the job ends with 0 and no note. 4 of 4 runs. New in 0.3.0. | The list of done tasks has only what the launcher read (tools/launcher/store/task_ledger.cc:249), and :150 gives no note if that is anything at all. Read, and agrees with the run. | Ranks tell the launcher of their own inputs, which it notes beside the list. A later job checks them, and is refused if one has changed. `checkpoint.InputsOfSurveys`. |
 | [`done-task-loses-its-compressed-output`](../../tests/open/endings/done-task-loses-its-compressed-output.py) | No fault. Each task's script is `./solve > >(xz >shot-N.xz)`. The job ends with 0, every task is recorded as done, and all four files are cut short. With `exec > >(stamp each line)` at a script's top, 46 of 50 lines of the standard output are lost with status 0, where `mpirun` and `mpiexec` print all 50. No page says that a rank which succeeds has its processes killed. 4 of 4 runs. 0.2.0 too. | tools/launcher/process/rank_process.cc:279 sends `SIGKILL` to the group as soon as the script exits with 0, and `Output::close` does not wait for the pipe's end. Confirmed by the control. | A rank is not over while what it has left is at work. `launch.Leftovers`. |
-| [`wrapper-hides-a-crash-before-init`](../../tests/open/endings/wrapper-hides-a-crash-before-init.py) | A survey runs `./migrate \| tee log`. One task's program is killed while it reads its data, before `halyard_init`. The task is recorded as done, with no message, the job ends with 0, and the same command skips it. A plain job whose ranks all crash there ends with 0 too, as does `halyard run -- setsid ./solve`, and one whose `halyard_init` fails on a malformed setting or under Python's `subprocess.run`. 4 of 4 runs. 0.2.0 too. | The launcher has the program's pidfd, but tools/launcher/process/rank_process.cc:142 asks `Predecessors` only when a next program joins, and never at the rank's end. Confirmed by the control. | Each wrapped program reports its loading, its `halyard_init` and its status, in a job of one rank too, and is judged at the rank's end. `launch.LastProgram`. A wrapper that closes the launcher's socket, as `subprocess.run` does, and ignores the status, still hides the refusal that follows. |
+| [`wrapper-hides-a-crash-before-init`](../../tests/open/endings/wrapper-hides-a-crash-before-init.py) | A survey runs `./migrate \| tee log`. One task's program is killed while it reads its data, before `halyard_init`. The task is recorded as done, with no message, the job ends with 0, and the same command skips it. A plain job whose ranks all crash there ends with 0 too, as does `halyard run -- setsid ./solve`, and one whose `halyard_init` fails on a malformed setting or under Python's `subprocess.run`. 4 of 4 runs. 0.2.0 too. | The launcher has the program's pidfd, but tools/launcher/process/rank_process.cc:142 asks `Predecessors` only when a next program joins, and never at the rank's end. Confirmed by the control. | Each wrapped program reports its loading, its `halyard_init` and its status, in a job of one rank too, and is judged at the rank's end. `launch.LastProgram`. One whose socket a wrapper has closed leaves a note with the launcher among its ancestors. |
 | [`survey-mixes-two-versions-of-its-input`](../../tests/open/endings/survey-mixes-two-versions-of-its-input.py) | No fault. A survey has `--input model`, and short tasks with no checkpoint object. The model is replaced while it runs. The job ends with 0, with four images of each model and no word. With the old model put back, the same command says that all is done. Tasks that have a checkpoint object are refused. 4 of 4 runs. `--input` is new in 0.3.0. | The launcher reads the inputs once (tools/launcher/host/job_inputs.cc:47), and the only later comparison is in a checkpoint's restore (src/checkpoint/declared_inputs.cc:163). Nothing looks before a task is recorded as done. Confirmed by the control. | `InputWatch` looks again before each task is done. |
 | [`survey-ignores-a-tasks-declared-input`](../../tests/open/endings/survey-ignores-a-tasks-declared-input.py) | No fault. A survey gives its model to `--input`, and each task gives its gather to `halyard_checkpoint_add_input`. The user corrects one gather, and runs the same command. It ends with 0 and the old result, and does not even say that it has not checked. tasks.md sends the reader to a section that offers both ways. 4 of 4 runs. New in 0.3.0. Not the cause of `input-of-a-finished-shot-is-never-checked`. | `LedgerPage` has only the launcher's inputs (tools/launcher/store/task_ledger.cc:24), and any `--input` silences the note (`take_up`). Confirmed by the control. | As for the first row. |
 | [`survey-forgets-a-spoilt-file`](../../tests/open/endings/survey-forgets-a-spoilt-file.py) | A restart doubles lines of task 0's undeclared file, which is named, and the task is recorded as done. The survey gets `SIGTERM` later, and the same command resumes it. The jobs end with 143 and 0, never 65, and the file has 37 lines for 30. 4 of 4 runs. 0.2.0 has no status 65. | The doubt is only in the record (tools/launcher/record/change.cc:116), and not in `LedgerPage`. Confirmed by the control. | The record and the list of done tasks say which are in doubt. |
@@ -23,18 +23,19 @@ Each script is [a test](../../tests/open/README.md), `fixed_bug.NAME`, unless it
 | [`rejoined-rank-0-finds-its-input-empty`](../../tests/open/endings/rejoined-rank-0-finds-its-input-empty.py) | The `will_rejoin` loop of api.md, whose `set_up` reads the standard input, a small file, to its end. If rank 0 is killed, the result is right. If rank 1 is killed, rank 0 rejoins and reads nothing: 300 for 600, with status 0. No page makes that exception. 4 of 4 runs. 0.2.0 too. | Only a new process is given the input again (tools/launcher/process/local_ranks.cc:66). `halyard_rejoin` neither winds it back nor fails a read. Confirmed by the control. | A rank 0 that has read any input is started anew, which costs it its set-up. Winding the descriptor back would miss the buffers of C++, Fortran and Python. |
 | [`wrapper-hides-65-of-a-job-with-a-communicator`](../../tests/open/endings/wrapper-hides-65-of-a-job-with-a-communicator.py) | An mpi4py program calls `halyard.init(comm)`, has a shared `directory`, and runs as `python3 solve.py \| tee log` under `--restarts`. One kill doubles lines of a file. The library names it, and the job ends with 0: 37 lines for 30. With no wrapper the 65 counts as a crash: the finished job is restarted, is refused as finished until its restarts are gone, and ends with 1. mpi.md warns only that such a job does not use the launcher's checkpoints. 4 of 4 runs. 0.2.0 has no status 65. | With a communicator the process tells the launcher nothing but an abort (`Gathered::report`, src/bootstrap/gathered.cc), so src/checkpoint/files/doubts.cc:22 leaves the 65 to its exit status. Confirmed by the control. | Such a process reports the doubt over the socket that it has inherited. |
 | [`second-survey-melts-into-the-first`](../../tests/open/endings/second-survey-melts-into-the-first.py) | No fault. One survey command is started in line A's folder, and then in line B's while that runs, with the user's usual secret and rendezvous, and a launcher for each `--host-index`. B's launchers join A's pool. All four end with 0, each has 8 of its 16 images, and nothing is said. A plain job's second set says "nothing was run", and exits with 1. 4 of 4 runs. 0.2.0 too. | Hosts do not compare working directories, though a ledger does (tools/cli/run.cc:193). A pool gives every latecomer an index (planner/task_plan.cc, `plan_pool`), so host/latecomer.cc:13 takes it to have been needed. Confirmed by the control. | Hubs compare a survey's working directories. |
+| [`global-exit-0-skips-the-verdict-on-files`](../../tests/open/endings/global-exit-0-skips-the-verdict-on-files.py) | A restart's set-up clears the snapshots, and the program ends by `shmem_global_exit(0)`, or with no `halyard_finalize`. The job ends with 0, and 4 of 12 are missing. A model found it, testing 04cf411e. | Only `halyard_finalize` asked for the last verdict on files. | The exit handler asks for it, by the rank's own log, and after an abort with 0 it completes and syncs the declared files. `checkpoint.AbortWithZero`. |
 
 ## A job hangs, ends or is refused
 
 | Test | How it shows | Cause | Fix, and any further test |
 |---|---|---|---|
 | [`ctrl-z-times-out-healthy-tasks`](../../tests/open/endings/ctrl-z-times-out-healthy-tasks.py) | A survey on one machine, with tasks of 3 s and `--task-timeout 10s`, is suspended by Ctrl-Z for 12 s. At `fg` every running task is given up at once, for having "run for longer than its --task-timeout", and the job ends with 1. The two other deadlines leave such a pause out. 4 of 4 runs. New in 0.3.0. | tools/launcher/world/world_part.cc:217 sets one timer by the clock, where step_watch.cc counts looks. Read, and agrees with the run. | The time is counted in steps of 0.25 s, and a late one counts for at most two. |
-| [`missing-host-0-takes-the-input-with-it`](../../tests/open/endings/missing-host-0-takes-the-input-with-it.py) | Every launcher has `--allow-missing` and `<parameters`. Host 0 never comes, and a spare takes its place. The job ends with 1 at once, and advises "give a file of up to 1 GiB as the input", which the user did. Any other host may be missing. 4 of 4 runs. `--allow-missing` is new. | tools/launcher/record/record.cc:92-93 takes the input from the absent founder, and `Input::join` drops every other launcher's. Confirmed by the control. | **Open.** |
+| [`missing-host-0-takes-the-input-with-it`](../../tests/open/endings/missing-host-0-takes-the-input-with-it.py) | Every launcher has `--allow-missing` and `<parameters`. Host 0 never comes, and a spare takes its place. The job ends with 1 at once, and advises "give a file of up to 1 GiB as the input", which the user did. Any other host may be missing. 4 of 4 runs. `--allow-missing` is new. | tools/launcher/record/record.cc:92-93 takes the input from the absent founder, and `Input::join` drops every other launcher's. Confirmed by the control. | If every host that has come was given one and the same file, that is the job's input. Each then reads its file once before it calls. |
 | [`spare-without-input-option-ends-the-job`](../../tests/open/endings/spare-without-input-option-ends-the-job.py) | A job has `--input model`, and a spare is started without that option. The spare is admitted. At `halyard drain` the healthy job ends with 1, and its checkpoints in memory go. The message says that the input "was changed while the job ran". By reading, a survey refuses such a spare. 4 of 4 runs. `--input` is new. | tools/cli/run.cc:193 leaves `--input` out of what hosts compare, and src/checkpoint/resumption.cc:64 then refuses the restore for good. Confirmed by the control. | Hubs compare the number of inputs. Their paths may differ. |
 | [`lost-progress-line-fails-silent-tasks`](../../tests/open/endings/lost-progress-line-fails-silent-tasks.py) | The disk of the launcher's log is full for a second, and one of its own lines of progress is lost. Every task that was running on that host is given up when it finishes well, though none has printed anything, and the next job computes them all again. 4 of 4 runs. 0.2.0 too. | tools/launcher/world/world_part.cc:248 asks whether anything was lost on that host since the task began, on either stream and whoever wrote it. Confirmed by the control. | A task is failed only for a loss on a stream to which it had printed before. |
-| [`open-mpi-script-hangs-after-a-kill-in-the-set-up`](../../tests/open/endings/open-mpi-script-hangs-after-a-kill-in-the-set-up.py) | A script is `./solve first; ./solve second`, with Open MPI. One rank is killed between `MPI_Init` and `halyard_init`, as when it reads a large model. The job hangs, with no message and restarts left (a script of plain MPI programs stood for the 100 s that were watched). So it does if all ranks die there, and if the script goes on to some long command. 4 of 4 runs. 0.2.0 too. | The next program stands or crashes in `MPI_Init`, and so never comes to the test in tools/launcher/process/rank_process.cc:142. `PmixServer::on(Connected)` accepts a second start of a rank that has not finalized. Read, and confirmed by the control. | **Open.** |
-| [`large-input-uses-up-the-restarts`](../../tests/open/limits/large-input-uses-up-the-restarts.py) | A job on 32 hosts with `--restarts 3` has a large file as its standard input, and loses host 0, once. The host that takes rank 0 has no copy, and its link needs longer than `HALYARD_STARTUP_TIMEOUT` for one. Though the data moves all the time, the others' `halyard_init` times out again and again. Each time costs a restart, a healthy host is set aside, and the job ends with 1: "some rank on host 2 did not call halyard_init". Its checkpoint in memory is lost, and no line names the input. Five live hosts had a copy. For 1 GiB and the default 60 s that takes a link below 140 Mbit/s. 4 of 4 with a timeout of 10 s, and 1 of 1 with the default (900 MiB, 20 Mbit/s). 0.2.0 has it too. | tools/launcher/world/world_part.cc:177 holds back only rank 0 while host/input_copies.cc:31 reports progress; nothing extends the other ranks' deadline, and rank 0 is not placed with a copy. Read; confirmed by the control. | **Open.** |
-| [`job-starts-before-its-input-is-copied`](../../tests/open/limits/job-starts-before-its-input-is-copied.py) | Default settings. A job on 4 hosts with links of 100 Mbit/s has a file of 900 MiB as its standard input. Rank 0 starts after 30 s, in silence, though no copy is complete. After the tenth save host 0 is lost, and the job ends with 1 and restarts left, and so loses its checkpoint in memory. The message says to "give a file of up to 1 GiB as the input", which the user did. With 100 MiB it survives. 3 of 3 runs. 0.2.0 has it too. | tools/launcher/host/input_copies.cc:22 and 31: only a receiver refreshes `moved_at_`, so the sender takes its steady sending for 30 s of no progress. Read; confirmed by the control. | **Open.** |
+| [`open-mpi-script-hangs-after-a-kill-in-the-set-up`](../../tests/open/endings/open-mpi-script-hangs-after-a-kill-in-the-set-up.py) | A script is `./solve first; ./solve second`, with Open MPI. One rank is killed between `MPI_Init` and `halyard_init`, as when it reads a large model. The job hangs, with no message and restarts left (a script of plain MPI programs stood for the 100 s that were watched). So it does if all ranks die there, and if the script goes on to some long command. 4 of 4 runs. 0.2.0 too. | The next program stands or crashes in `MPI_Init`, and so never comes to the test in tools/launcher/process/rank_process.cc:142. `PmixServer::on(Connected)` accepts a second start of a rank that has not finalized. Read, and confirmed by the control. | A rank has failed 2 s after a second program starts MPI beside an unfinished one, or after a program of its script has failed with MPI open. |
+| [`large-input-uses-up-the-restarts`](../../tests/open/limits/large-input-uses-up-the-restarts.py) | A job on 32 hosts with `--restarts 3` has a large file as its standard input, and loses host 0, once. The host that takes rank 0 has no copy, and its link needs longer than `HALYARD_STARTUP_TIMEOUT` for one. Though the data moves all the time, the others' `halyard_init` times out again and again. Each time costs a restart, a healthy host is set aside, and the job ends with 1: "some rank on host 2 did not call halyard_init". Its checkpoint in memory is lost, and no line names the input. Five live hosts had a copy. For 1 GiB and the default 60 s that takes a link below 140 Mbit/s. 4 of 4 with a timeout of 10 s, and 1 of 1 with the default (900 MiB, 20 Mbit/s). 0.2.0 has it too. | tools/launcher/world/world_part.cc:177 holds back only rank 0 while host/input_copies.cc:31 reports progress; nothing extends the other ranks' deadline, and rank 0 is not placed with a copy. Read; confirmed by the control. | No rank starts until the record shows that rank 0's host has the input, or has stopped waiting for it. A first start with a file costs the other hosts the same wait as rank 0. |
+| [`job-starts-before-its-input-is-copied`](../../tests/open/limits/job-starts-before-its-input-is-copied.py) | Default settings. A job on 4 hosts with links of 100 Mbit/s has a file of 900 MiB as its standard input. Rank 0 starts after 30 s, in silence, though no copy is complete. After the tenth save host 0 is lost, and the job ends with 1 and restarts left, and so loses its checkpoint in memory. The message says to "give a file of up to 1 GiB as the input", which the user did. With 100 MiB it survives. 3 of 3 runs. 0.2.0 has it too. | tools/launcher/host/input_copies.cc:22 and 31: only a receiver refreshes `moved_at_`, so the sender takes its steady sending for 30 s of no progress. Read; confirmed by the control. | Sending a piece counts as progress too. |
 | [`survey-with-many-inputs-cannot-start`](../../tests/open/limits/survey-with-many-inputs-cannot-start.sh) | A survey declares 3,000 files, each with `--input`. The launcher reads them all, and then every task uses up its restarts and is given up: "cannot start /usr/bin/sh: Argument list too long". No line names the inputs, and no page gives a limit. With 300 it runs. Declaring the folder instead is the way round. 3 of 3 runs. 0.2.0 has no `--input`. | tools/launcher/host/job_inputs.cc:51-52: all paths go in one variable of the environment, and all digests in another, and the kernel allows 128 KiB for each. Read; confirmed by the count. | It is refused at once, and told to declare the folders. |
 
 ## Other broken promises
@@ -42,4 +43,4 @@ Each script is [a test](../../tests/open/README.md), `fixed_bug.NAME`, unless it
 | Test | How it shows | Cause | Fix, and any further test |
 |---|---|---|---|
 | [`new-first-host-omits-the-note-on-inputs`](../../tests/open/endings/new-first-host-omits-the-note-on-inputs.py) | A survey with no declared input is submitted again after an edit, and host 0 is another machine. It skips every task and ends with 0, without the note that the README promises. 4 of 4 runs. The note is new. | Only the first host speaks, and only of its own disk (tools/launcher/host/task_ledger.cc:91). Confirmed by the control. | The record has the tasks that were done with no declared input. |
-| [`trace-follows-another-users-link`](../../tests/open/endings/trace-follows-another-users-link.py) | In a folder that both may write, another user makes links with the names of `HALYARD_TRACE` and `--event-log`. The job writes through both, and ruins its owner's two checkpoints. A shell's `>` would do the same, and `fs.protected_symlinks` guards sticky folders, but the page has no exception. 4 of 4 runs. 0.2.0 too. | tools/launcher/process/event_log.cc:30 and `write_trace` use a plain `open`, and not `Folder`. Confirmed by the control. | **Open.** |
+| [`trace-follows-another-users-link`](../../tests/open/endings/trace-follows-another-users-link.py) | In a folder that both may write, another user makes links with the names of `HALYARD_TRACE` and `--event-log`. The job writes through both, and ruins its owner's two checkpoints. A shell's `>` would do the same, and `fs.protected_symlinks` guards sticky folders, but the page has no exception. 4 of 4 runs. 0.2.0 too. | tools/launcher/process/event_log.cc:30 and `write_trace` use a plain `open`, and not `Folder`. Confirmed by the control. | Both are opened by `open_by_own_links`. |

@@ -9,6 +9,7 @@
 #include "checkpoint/files/unit_flush.h"
 #include "checkpoint/loop.h"
 #include "checkpoint/session/session.h"
+#include "collective/finalize_barrier.h"
 
 using namespace halyard;
 
@@ -16,6 +17,11 @@ HALYARD_BEGIN
 
 HALYARD_API halyard_status halyard_private_break_world() {
   return guarded([] { process().groups().world().state().break_after_own_error(); });
+}
+
+HALYARD_API halyard_status halyard_private_finalize_at_exit(int exit_status) {
+  if (exit_status != 0) finalize_only_with_the_others();
+  return halyard_finalize();
 }
 
 HALYARD_API halyard_status halyard_private_exit_if_restarting() {

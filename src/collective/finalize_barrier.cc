@@ -3,6 +3,7 @@
 // have finished the second, because the verdict that a process exited can arrive before its leave message.
 #include "collective/finalize_barrier.h"
 
+#include <atomic>
 #include <utility>
 
 #include "base/digest.h"
@@ -11,6 +12,8 @@
 
 namespace halyard {
 namespace {
+
+std::atomic<bool> is_exiting_with_an_error = false;
 
 class FinalizeBarrier {
  public:
@@ -72,13 +75,14 @@ bool FinalizeBarrier::sync_in_world() {
     }
     round();
   };
+  const bool yields_to_mismatch = is_exiting_with_an_error && !world_.state().is_broken();
   for (;;) {
     try {
       if (!completes_without_failure(first_rounds)) return false;
       completes_without_failure(round);
       return true;
     } catch (const Error& error) {
-      if (error.status() != HALYARD_MISMATCH) throw;
+      if (error.status() != HALYARD_MISMATCH || yields_to_mismatch) throw;
       if (world_.state().is_broken()) return false;
     }
   }
@@ -145,6 +149,8 @@ void FinalizeBarrier::throw_if_all_arrived() const {
 void FinalizeBarrier::answer_those_waiting() const { answer_who_finalizes(agent_, lists_); }
 
 }  // namespace
+
+void finalize_only_with_the_others() { is_exiting_with_an_error = true; }
 
 void finalize_barrier(Groups& groups, FunctionRef<void(Group*)> once_all_are_in) {
   groups.announce_finalize();

@@ -11,4 +11,8 @@ namespace halyard {
 void finalize_barrier(
     Groups& groups, FunctionRef<void(Group*)> once_all_are_in = [](Group*) {});
 
+// This process is exiting with an error. If the others then turn out to be in another call, its barrier throws at once,
+// so that its own status is the job's first failure, and not theirs.
+void finalize_only_with_the_others();
+
 }  // namespace halyard

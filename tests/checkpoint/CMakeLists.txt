@@ -53,6 +53,9 @@ function(checkpoint_known_bug bug shows)
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
 endfunction()
+halyard_known_bug(checkpoint.SkippedCallOfAnotherGroup SHOWS " : the sum is of shifted calls"
+                  ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/restores_test.py TRIGGER SkippedCallOfAnotherGroup CONTROL SkippedCall)
 foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob SwappedWithoutAGrid ChangedInput)
   checkpoint_known_bug(${bug} "is not the right outcome")
 endforeach()

@@ -1,4 +1,7 @@
 """A restore gives each rank the state that it had, in the roles that it had, or an error."""
+import platform
+import re
+import textwrap
 import unittest
 from typing import Any
 
@@ -255,25 +258,33 @@ class MemoryOnOtherRanks(Test):
 
 
 class SkippedCall(Test):
+    GROUP = "halyard.world"
+
     def test_no_restart_goes_on_from_what_the_shifted_calls_have_computed(self) -> None:
-        self.write("""
+        self.write(f"""
             halyard.init(resilient=True)
+            group = {self.GROUP}
             u = np.zeros(1, int)
             def advance(step):
                 if (halyard.rank(), halyard.incarnation(), step) != (1, 0, 2):
-                    u[...] += halyard.world.allreduce(step)
+                    u[...] += group.allreduce(step)
                 if step == 8:
                     die_once()
-            checkpoint = halyard.Checkpoint({"u": u}, interval_steps=5)
+            checkpoint = halyard.Checkpoint(dict(u=u), interval_steps=5)
             def work(first):
                 for step in range(first, STEPS):
                     checkpoint.step(step)
                     advance(step)
-                    time.sleep(0.1)
+                    if (halyard.rank(), step) == (1, 7):
+                        checkpoint.wait()
             checkpoint.run(work)
             say("result", u[0])
             halyard.finalize()""")
-        self.assertEqual(self.lines(self.start(ranks=2, options="--restarts 1"))[-1], "result 132")
+        self.assertEqual(self.lines(self.start(ranks=2, options="--restarts 1"))[-1], "result 132", "the sum is of shifted calls")
+
+
+class SkippedCallOfAnotherGroup(SkippedCall):
+    GROUP = "halyard.Group([0, 1])"
 
 
 class AbortWithZero(Test):
@@ -452,6 +463,20 @@ class OwnRestarts(Test):
         self.assert_fails(self.start("-c", choice, program="sh", options="--restarts 1", HOLD=5), "but ran another command")
         job = self.start("-c", "exec $PYTHON main.py $$ 1", program="sh", options="--restarts 1", HOLD=5, DIRECTORY="")
         self.assertEqual(self.lines(job), ["from 0", "from 5", "result 12"])
+
+    @unittest.skipIf(tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < (6, 15), "the kernel keeps no status of a process that was reaped")
+    def test_a_run_that_is_killed_before_its_import_does_not_leave_its_place_to_the_next(self) -> None:
+        (self.folder / "main.py").write_text(textwrap.dedent("""
+            import os, sys, time
+            if os.environ["HALYARD_RANK"] == "1" and not os.path.exists("once"):
+                os.mkdir("once"), time.sleep(2), os.kill(os.getpid(), 9)
+            import halyard
+            halyard.init()
+            total = halyard.world.allreduce(int(sys.argv[1]))
+            halyard.rank() or print("sum", total, flush=True)
+            halyard.finalize()"""))
+        job = self.start("-c", "$PYTHON main.py 1; $PYTHON main.py 10; true", program="sh", ranks=2, options="--restarts 1")
+        self.assertEqual(self.lines(job), ["sum 2", "sum 20"])
 
     def test_with_a_description_members_may_trade_their_arguments(self) -> None:
         self.write(COUNT.replace('hold("go")', 'open("again", "w"), die_once()'))

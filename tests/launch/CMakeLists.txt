@@ -81,6 +81,10 @@ set_tests_properties(launch.OwnAddressLimit launch.NoMemoryLeft PROPERTIES LABEL
 halyard_python_tests(launch open_bugs_test.py Controls)
 halyard_known_bug(waking_machine SHOWS "the old rank has written after the new one"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/overlap_test.py TRIGGER WakingMachine CONTROL WakingMachine.control)
+halyard_known_bug(no_sign_of_the_launcher SHOWS "each has run alone" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
+                  TRIGGER NoSignOfTheLauncher CONTROL NoSignOfTheLauncher.control)
+halyard_known_bug(mixed_runs SHOWS "two runs have joined" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
+                  TRIGGER MixedRuns CONTROL MixedRuns.control)
 halyard_known_bug(two_traps SHOWS "the wrapper's trap did not run"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER TwoTraps CONTROL TwoTraps.control)
 if(mpich_VERSION VERSION_LESS 5)

@@ -3,7 +3,7 @@ import signal
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
-from launching import PROGRAMS
+from launching import HALYARD, MEMBER, PROGRAMS, LaunchTest
 from wrappers_test import FINISHER
 
 
@@ -23,6 +23,31 @@ class Cases(EndingsTest):
 class LongLine(Cases):
     def test_it_is_forwarded_whole(self) -> None:
         self.print_line(5)
+
+
+class NoSignOfTheLauncher(LaunchTest):
+    def test_two_processes_are_one_job_or_fail(self) -> None:
+        self.are_one_job_or_fail("sh", "-c", '"$0" & "$0" && wait $!')
+
+    def control(self) -> None:
+        self.are_one_job_or_fail(HALYARD, "run", "-n", 2, "--")
+
+    def are_one_job_or_fail(self, *launcher: object) -> None:
+        job = self.start([*launcher, MEMBER])
+        self.assertTrue(job.wait() != 0 or "rank 1 of 2" in job.out, "each has run alone")
+
+
+class MixedRuns(LaunchTest):
+    """Rank 1's first run is killed as soon as it has begun, and its script goes on to the second."""
+
+    def test_no_run_joins_another(self, then: str = ";") -> None:
+        first = f"sh -c '[ $HALYARD_RANK = 1 ] && kill -KILL $$; exec {MEMBER}'"
+        job = self.run_job(2, "sh", "-c", f"{first} {then} {MEMBER}", GRACE="0")
+        self.assertNotEqual(job.wait(), 0, job)
+        self.assertFalse("incarnation" in job.out, "two runs have joined")
+
+    def control(self) -> None:
+        self.test_no_run_joins_another("&&")
 
 
 class TwoTraps(Cases):

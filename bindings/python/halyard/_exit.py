@@ -16,7 +16,7 @@ import numpy as np
 
 from . import _clauses, _interrupt, _job, _output, _status
 from ._errors import Error, NotStarted, PeerFailed
-from ._library import at_exit, ffi, lib
+from ._library import at_exit, ffi, lib, private
 
 
 def _has_failed() -> bool:
@@ -170,7 +170,7 @@ def _finalize_before_mpi() -> None:
 
 _pid = os.getpid()
 _may_finalize_mpi = True
-at_exit.halyard_python_use_library(lib.halyard_finalize, lib.halyard_resign, lib.halyard_last_error)  # before `init` wraps them
+at_exit.halyard_python_use_library(private.halyard_private_finalize_at_exit, lib.halyard_resign, lib.halyard_last_error)  # before `init` wraps them
 atexit.register(_leave)
 threading.excepthook = functools.partial(_note_death_of_thread, threading.excepthook)
 # No public hook comes early enough, since a program may replace sys.excepthook.

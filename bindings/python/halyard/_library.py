@@ -36,6 +36,7 @@ ffi.cdef("halyard_status halyard_private_time_step(int64_t);")
 ffi.cdef("halyard_status halyard_private_file_close(int, int);")
 ffi.cdef("halyard_status halyard_private_file_adopt(const char*, int, halyard_flush_function, void (*)(void*, uint64_t), void*);")
 ffi.cdef("void halyard_private_file_note_buffer(int);")
+ffi.cdef("halyard_status halyard_private_finalize_at_exit(int);")
 private: Any = _opened
 lib.halyard_checkpoint_create_for = private.halyard_private_checkpoint_create
 lib.halyard_checkpoint_leave_body = private.halyard_private_checkpoint_leave_body

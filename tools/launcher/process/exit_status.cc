@@ -1,5 +1,6 @@
 #include "launcher/process/exit_status.h"
 
+#include <fcntl.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include "base/proc.h"
 #include "base/process_handle.h"
 #include "base/text.h"
+#include "launcher/core/descriptors.h"
 
 namespace halyard::launcher {
 namespace {
@@ -48,6 +50,11 @@ std::optional<int> status_of_zombie(pid_t pid) {
 }
 
 }  // namespace
+
+Fd kept_copy(const Fd& pidfd) {
+  Fd copy = pidfd ? Fd(fcntl(pidfd.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)) : Fd();
+  return copy && copy.get() + size_t{kFirstKeptDescriptor} <= descriptor_limit() ? std::move(copy) : Fd();
+}
 
 std::optional<int> wait_status_of(const Fd& pidfd) {
   // The first thread can be a zombie while others run.

@@ -9,5 +9,7 @@ namespace halyard::launcher {
 
 // Nothing while it runs. Before Linux 6.15, nothing either once its parent has reaped it.
 std::optional<int> wait_status_of(const Fd& pidfd);
+// A copy for the launcher to keep. It is empty where descriptors are short.
+Fd kept_copy(const Fd& pidfd);
 
 }  // namespace halyard::launcher

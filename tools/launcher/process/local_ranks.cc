@@ -21,6 +21,7 @@ void LocalRanks::look_for_core_dumps(Rank from) {
     RankProcess& process = next++->second;
     refuse_lone_mpi(process);
     process.check_for_core_dump();
+    process.look_for_programs();
     if (is_in_mpi(process.rank()) && process.has_lost_a_program()) listener_.on_mpi_deserted(process.rank());
     const Duration patience = settings_.startup_timeout / kCoreDumpShareOfStartup;
     if (process.dumping_for() > patience)

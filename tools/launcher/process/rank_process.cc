@@ -27,12 +27,6 @@ std::map<pid_t, Duration> core_waits_of(pid_t process) {
   return waits;
 }
 
-// It is empty where descriptors are short.
-Fd kept_copy(const Fd& pidfd) {
-  Fd copy = pidfd ? Fd(fcntl(pidfd.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)) : Fd();
-  return copy && copy.get() + size_t{kFirstKeptDescriptor} <= descriptor_limit() ? std::move(copy) : Fd();
-}
-
 bool is_of_loading(const Report& report) {
   using enum Report::Kind;
   return report.kind == kLoaded || report.kind == kEnteringInit || report.kind == kUnloaded;
@@ -159,7 +153,8 @@ void RankProcess::note_start(pid_t member) {
   }
   reached_init_ = true;
   will_rejoin_ = false;
-  if (!predecessors_.was_any_killed_before(member)) return;
+  const bool has_lost_a_run = unannounced_.was_earlier_run_killed(member);
+  if (!predecessors_.was_any_killed_before(member) && !has_lost_a_run) return;
   conclude({member}, false);
   kill();
 }
@@ -370,6 +365,10 @@ void RankProcess::signal(int number) {
   if (family_.group != 0) ::kill(-family_.group, number);
   // A wrapper that has made that group, as `timeout` does, would pass the signal on once more.
   if (member > 0 && getpgid(member) != pid_) tree_.signal_from(member, family_, number);
+}
+
+void RankProcess::look_for_programs() {
+  if (stage_ == Stage::kOutside && !wait_status_ && !(reached_init_ && member_pid_ == pid_)) unannounced_.look(pid_);
 }
 
 void RankProcess::check_for_core_dump() {

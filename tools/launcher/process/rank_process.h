@@ -12,6 +12,7 @@
 #include "launcher/process/family.h"
 #include "launcher/process/leftovers.h"
 #include "launcher/process/predecessors.h"
+#include "launcher/process/unannounced_programs.h"
 
 namespace halyard::launcher {
 
@@ -95,6 +96,7 @@ class RankProcess {
   bool is_stopped() const;
   bool is_in_short_stop() const { return now() < short_stop_until_; }
   void limit_wait_for_wrapper();
+  void look_for_programs();  // see UnannouncedPrograms
   // Tells the listener, once, if the member is dumping core.
   void check_for_core_dump();
   int core_signal() const { return core_signal_; }  // 0 if it has not been seen to
@@ -186,6 +188,7 @@ class RankProcess {
   std::optional<WrappedMember> wrapped_;
   std::vector<WrappedMember> overtaken_;  // they had finalized, and still ran when the next began
   Predecessors predecessors_;
+  UnannouncedPrograms unannounced_;
   std::optional<MemberFailure> member_failure_;
   std::optional<int> wait_status_;
   std::optional<Leftovers> leftovers_;
