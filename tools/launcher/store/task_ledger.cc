@@ -20,10 +20,10 @@ struct LedgerPage {
   CommandIdentity command{};  // it follows the fields; an upgraded file may name none
   // As in Survey. It comes next, unless the file has been upgraded; a reader ignores whatever comes after it.
   std::optional<std::string> links{};
-  record::Redos redos{};      // they follow the links, unless the file is too old
-  archive::Inputs inputs{};   // and so do these
-  record::TaskMarks marks{};  // the two that are kept come next, unless the file is too old
-  uint64_t began = 0;         // and then this
+  record::Redos redos{};        // they follow the links, unless the file is too old
+  archive::Inputs inputs{};     // and so do these
+  record::TaskMarks marks{};    // the two that are kept come next, unless the file is too old
+  uint64_t began = 0;           // and then this
   ProgramLinks hidden_links{};  // and these
   HALYARD_FIELDS(format, work, done)
 
