@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <utility>
 
 #include "base/proc.h"
 #include "launcher/process/streams_of_process.h"

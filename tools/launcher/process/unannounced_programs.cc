@@ -24,7 +24,7 @@ std::string name_of_running_program(pid_t pid) {
   const std::string line = read_proc_file(pid, "cmdline");
   if (line.empty()) return "";
   const std::vector<std::string_view> words = split(line, '\0');
-  const std::string first(words.front());
+  std::string first(words.front());
   if (first.find("python", first.rfind('/') + 1) == std::string::npos) return first;
   const auto script = std::find_if(words.begin() + 1, words.end(), [](auto word) { return !word.starts_with('-'); });
   return script == words.end() ? first : std::string(*script);
