@@ -8,7 +8,8 @@
 | `replay-of-an-inversion-trips-the-step-deadline` | Status 124 after one kill | A replay made no step call | A replayed sum counts as a step |
 | `inversion-cannot-go-on-with-other-hosts` | The same ranks on two hosts for four were refused | State by functions was taken to depend on every grid's blocks, and on where the ranks were | `Shots` says that its sums do not. A shot's loop has the ranks' hosts in its name, so on others that shot is repeated. |
 | `sum-fails-for-good-after-a-full-disk` | Every try gave the first `NoResources` | The round waited for the failed save, and made no new one | A round that is tried again saves again |
-| `finished-shot-is-checked-at-its-old-path` | A job on a corrected copy of its data kept the old shot | A finished loop's input was read where the old copy still lay | It moves with the object's own inputs, if the new folder has a counterpart, and is recorded at the new path |
+| `finished-shot-is-checked-at-its-old-path` | A job on a corrected copy of its data kept the old shot | A finished loop's input was read where the old copy still lay | If the object's own inputs have moved, its counterpart in the new folder is checked and recorded too |
+| `moved-model-hides-an-edited-shot` | With only the model taken from a backup, an edited shot passed. A model found it in the first form of the fix above. | That checked the counterpart *instead* | Every copy that exists is checked |
 | `rtm-redo-leaves-the-bad-shot-in-the-image` | `--redo 2` with a new file said "4 done", and wrote no image | Every file's date is in the folder's name, so the redone shot lay alone in a new one | See below |
 
 ## A redone shot

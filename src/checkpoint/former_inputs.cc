@@ -57,20 +57,25 @@ void tell_launcher_of_inputs(const archive::TaskInputs& news, const Session& ses
 
 }  // namespace
 
-archive::Inputs moved_with_own_inputs(archive::Inputs former, const archive::Inputs& then, const archive::Inputs& now) {
+archive::Inputs moved_with_own_inputs(const archive::Inputs& former, const archive::Inputs& then,
+                                      const archive::Inputs& now) {
   std::set<Move> moves;
   for (const auto& [before, after] : archive::pair_inputs(then, now).pairs)
     if (before.path != after.path) moves.insert(move_between(before.path, after.path));
-  for (archive::Input& input : former) {
+  archive::Inputs all;
+  for (const archive::Input& input : former) {
     const std::filesystem::path whole = first_folder / input.path;
-    for (const auto& [from, to] : moves) {  // a folder comes after those around it, so the innermost counts
+    const size_t before = all.size();
+    std::error_code error;
+    for (const auto& [from, to] : moves) {
       const std::filesystem::path within = whole.lexically_relative(from);
-      std::error_code error;
-      if (!within.empty() && *within.begin() != ".." && exists(to / within, error))
-        input.path = portable_path(to / within);
+      if (within.empty() || *within.begin() == ".." || !exists(to / within, error)) continue;
+      all.push_back(input);
+      all.back().path = portable_path(to / within);
     }
+    if (all.size() == before || exists(whole, error) || error) all.push_back(input);
   }
-  return former;
+  return all;
 }
 
 // What the job makes itself, as HALYARD_TRUST_INPUTS allows, is a result, and may well be removed or made again.

@@ -13,9 +13,10 @@ namespace halyard::checkpoint {
 class Agreement;
 class Session;
 
-// An object's own inputs were `then`, and are `now`. If one has moved to another folder, then so has each of the
-// `former` ones that lay in its folder, and has a counterpart in the new one: the old copy says nothing of that.
-archive::Inputs moved_with_own_inputs(archive::Inputs former, const archive::Inputs& then, const archive::Inputs& now);
+// An object's own inputs were `then`, and are `now`. If one has moved to another folder, then so may each of the
+// `former` ones that lay in its folder. Nothing says which copy the program would read, so this lists all that exist.
+archive::Inputs moved_with_own_inputs(const archive::Inputs& former, const archive::Inputs& then,
+                                      const archive::Inputs& now);
 
 // Of one process, in one incarnation. A path below the folder in which the program began is relative, so that may move.
 class FormerInputs {
