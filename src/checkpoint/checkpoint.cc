@@ -327,7 +327,8 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
     Unanimous position, siblings, collective_calls;
     uint64_t are_calls_uncounted;
     SnapshotBarrier::Outcome barrier;
-    uint64_t distance, choice, flush_error, first_warner, is_asked, has_closed_any, has_removed_anothers;
+    uint64_t distance, choice, flush_error, first_warner, is_asked, has_closed_any, has_written_anothers,
+        has_removed_anothers;
     RanksFiles::Words ranks_files;
     RecutVote::Words recut;
   } vote{Unanimous(position),
@@ -341,6 +342,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
          warner,
          !outcome_.is_periodic,
          files.has_closed_any,
+         files.has_written_anothers,
          files.has_removed_anothers,
          outcome_.ranks_files,
          recut_vote_.cast(storage_->layout(), files.notes, files.declared.notes)};
@@ -348,6 +350,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets,
   voted.set();
   are_files_shared_ |= vote.has_closed_any && vote.has_removed_anothers && group().members().size() > 1;
   files.declared.notes.are_shared = are_files_shared_;
+  files.declared.notes.are_written_by_others |= vote.has_written_anothers && group().members().size() > 1;
   const OwnWork work(session_);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");

@@ -492,10 +492,18 @@ bool FileHistory::was_emptied(const std::string& name) const {
          });
 }
 
-bool FileHistory::removes_anothers(const std::string& name, const FileEvent& event) const {
-  if (event.how != How::kRemoved || !event.found.exists() || !is_in_steps(event.tick)) return false;
+bool FileHistory::has_written(const std::string& name) const {
   const auto file = files_.find(name);
-  return file == files_.end() || (file->second.changed_tick == 0 && !file->second.writable);
+  return file != files_.end() && (file->second.changed_tick != 0 || file->second.writable);
+}
+
+bool FileHistory::removes_anothers(const std::string& name, const FileEvent& event) const {
+  return event.how == How::kRemoved && event.found.exists() && is_in_steps(event.tick) && !has_written(name);
+}
+
+bool FileHistory::writes_anothers(const std::string& name, const FileEvent& event) const {
+  const bool writes = event.how == How::kWritable || event.how == How::kUpdated || event.how == How::kReplaced;
+  return writes && event.found.exists() && !has_written(name);
 }
 
 bool FileHistory::is_left_out(const std::string& name) const {

@@ -91,6 +91,7 @@ class FileHistory {
   bool was_emptied(const std::string& name) const;  // in this life
   // For an event that is yet to be given.
   bool removes_anothers(const std::string& name, const FileEvent& event) const;
+  bool writes_anothers(const std::string& name, const FileEvent& event) const;
   bool is_left_out(const std::string& name) const;
   // The tick at which it was made, if its name is this life's own.
   std::optional<uint64_t> private_since(const std::string& name) const;
@@ -143,6 +144,7 @@ class FileHistory {
   uint64_t marks_of_comparison(const std::string& name, const WatchNote& note, bool may_be_altered);
   Story story_of(const std::string& name, const File& file);
   void warn(const std::string& name, FileDoubt risk);
+  bool has_written(const std::string& name) const;
   bool is_in_steps(uint64_t tick) const;
 
   FileSystem& file_system_;

@@ -14,7 +14,8 @@ struct FileSave {
   size_t notes_bytes = 0;
   DeclaredSave declared;
   std::vector<SeenFile> others;
-  bool has_closed_any = false;        // of the declared files
+  bool has_closed_any = false;  // of the declared files
+  bool has_written_anothers = false;
   bool has_removed_anothers = false;  // in a step; that may be one which another member has closed
   int error = 0;                      // an errno
   std::string warning;                // of what a restart would do

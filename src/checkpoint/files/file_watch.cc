@@ -67,6 +67,7 @@ void FileWatch::on_event(FileEvent event, const std::string& path) {
   if (is_no_output(path) || (event.found.exists() && is_inherited(facts))) return;
   if (event.how == kUnwritten) return is_declared_(name) ? void() : doubts_.add(name, FileDoubt::kUnwritten);
   if (event.how != kRead && is_private(name)) event.flags |= FileEvent::kIsPrivate;
+  if (history_.writes_anothers(name, event) && !is_declared_(name)) has_written_anothers_ = true;
   if (history_.removes_anothers(name, event) && !is_declared_(name)) has_removed_anothers_ = true;
   history_.on_event(name, event);
   if (event.how == kMapped && (may_be_shared_memory(path) || path.ends_with("-shm"))) return history_.leave_out(name);

@@ -33,6 +33,8 @@ class FileWatch {
 
   // Whether a step has removed or renamed a file that this process had not written.
   bool has_removed_anothers() const { return has_removed_anothers_; }
+  // Whether it has opened for writing a file that was there already.
+  bool has_written_anothers() const { return has_written_anothers_; }
   bool has_gone_back() const { return history_.has_gone_back(); }
   // Collective over the whole job, unless `world` is null. It adds to the doubts.
   void judge(Group* world, bool is_over);
@@ -73,7 +75,7 @@ class FileWatch {
   std::map<pid_t, Start> starts_;
   std::set<std::string> unwatched_;  // programs, and kNameOfUnwatchedFiles
   std::set<std::string> warned_of_;
-  bool has_had_a_loop_ = false, has_removed_anothers_ = false;
+  bool has_had_a_loop_ = false, has_removed_anothers_ = false, has_written_anothers_ = false;
 };
 
 }  // namespace halyard::checkpoint

@@ -149,7 +149,8 @@ void OutputFiles::begin_steps(uint64_t loop, const SavedHistory* saved, bool is_
   locked([&] {
     if (saved) {
       watch_.skip(loop, *saved, is_by_hand, see_open_files());
-      for (const auto& [name, record] : declared_.closed().all()) watch_.leave_out(name);  // another rank may use it
+      for (const auto& [name, record] : declared_.closed().all())
+        if (record.note.state != DeclaredNote::State::kReopened) watch_.leave_out(name);  // another rank may use it
     } else {
       watch_.start_loop(loop, see_open_files());
     }
@@ -215,6 +216,7 @@ FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, const SavedHistory
     save.notes.history = restored ? restored->encode() : watch_.save(loop, save.others).encode();
     save.declared = save_declared(std::move(sight));
     save.has_closed_any = !declared_.closed().all().empty();
+    save.has_written_anothers = watch_.has_written_anothers();
     save.has_removed_anothers = watch_.has_removed_anothers();
     if (has_gone_on_) announce(&agent);
     save.notes.doubts = doubts_.all();

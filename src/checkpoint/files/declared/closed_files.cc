@@ -84,6 +84,7 @@ void ClosedFiles::note_anew(const std::string& name, Record& record, const FileF
   unlisted_.insert(name);
   saving.save.folders.insert(folder_of_name(name));
   note.state = bytes ? kClosed : facts.exists() ? kReopened : kGone;
+  note.evidence = bytes ? DeclaredNote::Evidence::kNotedAnew : DeclaredNote::Evidence::kSeen;
   if (!bytes) return;
   if (facts.inode == note.inode && start != note.bytes) note.is_changed = true;
   note.bytes = *bytes;
@@ -191,7 +192,6 @@ bool ClosedFiles::is_in_place(const std::string& name, const DeclaredNote& note,
 bool ClosedFiles::take_back(const std::string& name, const DeclaredNote& note, Versions& versions, Progress progress) {
   const Record* const known = find(name);
   Record record{note, known ? known->origin : Record::Origin::kRestored};
-  record.note.evidence = DeclaredNote::Evidence::kSeen;
   record.note.owner = DeclaredNote::Owner::kThisRank;
   FileFacts facts = FileFacts::of(name);
   if (note.state != DeclaredNote::State::kClosed) {
@@ -204,7 +204,7 @@ bool ClosedFiles::take_back(const std::string& name, const DeclaredNote& note, V
     }
     if (is_made_again) SideFiles(name).retire(facts.inode);
     put(name, std::move(record));
-    return note.state == DeclaredNote::State::kGone;
+    return note.state == DeclaredNote::State::kGone || note.evidence == DeclaredNote::Evidence::kNotedAnew;
   }
   if (!is_in_place(name, note, facts)) {
     const SideFiles sides(name);

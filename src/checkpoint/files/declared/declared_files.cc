@@ -171,12 +171,29 @@ void DeclaredFiles::close_released_files() {
   }
 }
 
+bool DeclaredFiles::has_made(const std::string& name) const {
+  const ClosedFiles::Record* const closed = closed_.find(name);
+  return closed && closed->origin == ClosedFiles::Record::Origin::kOpened;
+}
+
+// A line that later steps write too begins each of their frames. A compressor may write nothing until it is closed.
+void DeclaredFiles::judge_ending(const Open& open) {
+  const OpenFile& file = open.file;
+  if (const auto& line = open.doubted_line;
+      line && file.bytes_within(line->first, file.length()).find('\n' + line->second) == std::string::npos)
+    doubts_.add(file.name(), FileDoubt::kLineAgain);
+  if (open.going_back && open.going_back->length == 0 && file.length() > 0 &&
+      file.seems_behind_compressor([] { return true; }))
+    doubts_.add(file.name(), FileDoubt::kBehindBuffer);
+}
+
 // No later save would fail for it, so a failure is a doubt too.
 std::optional<DeclaredNote> DeclaredFiles::complete(Open& open) try {
   OpenFile& file = open.file;
   throw_if_failed(file.flush());
   if (!has_put_back_) file.sides().take_name_again(file.identity().inode);
   if (const std::optional<FileDoubt> doubt = file.check_length()) doubts_.add(file.name(), *doubt);
+  judge_ending(open);
   const std::optional<DeclaredNote> note = file.complete();
   if (!note) doubts_.add(file.name(), FileDoubt::kChanged);
   if (note && open.must_end_as && note->bytes != open.must_end_as->bytes)

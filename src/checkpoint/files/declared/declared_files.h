@@ -17,7 +17,11 @@ class DeclaredFiles {
  public:
   // The mutex guards `doubts` too. It is recursive since a flush may close a file, as when Python collects garbage.
   DeclaredFiles(std::recursive_mutex& mutex, Doubts& doubts, AddedFiles::WasEmptied was_emptied)
-      : mutex_(mutex), doubts_(doubts), added_(doubts, std::move(was_emptied)) {}
+      : mutex_(mutex),
+        doubts_(doubts),
+        added_(doubts, [this, was_emptied = std::move(was_emptied)](const std::string& name) {
+          return has_made(name) || was_emptied(name);
+        }) {}
 
   // As in halyard/file.h. `open` makes `descriptor` lead to the file, and the caller closes that after `close`.
   void open(Agent& agent, const std::string& path, int descriptor, FileHooks hooks);
@@ -98,6 +102,7 @@ class DeclaredFiles {
     std::optional<GoingBack> going_back;
     std::map<uint64_t, Prologue> prologues;   // by loop, if it was open at that loop's first call
     std::optional<DeclaredNote> must_end_as;  // a saved step had closed it, and the program has opened it again
+    std::optional<std::pair<uint64_t, std::string>> doubted_line;  // and its offset; it may be there for a second time
   };
   using OpenPointer = std::shared_ptr<Open>;
 
@@ -118,6 +123,8 @@ class DeclaredFiles {
   };
 
   void locked(const char* doing, FunctionRef<void()> work);
+  bool has_made(const std::string& name) const;
+  void judge_ending(const Open& open);
   void follow_rejoin();
   Loop& enter(uint64_t loop);
   std::vector<OpenPointer> open_files() const;

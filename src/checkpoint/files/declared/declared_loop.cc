@@ -16,6 +16,7 @@ void merge_declared_notes(const DeclaredNotes& from, DeclaredNotes& into) {
   into.lists.insert(from.lists.begin(), from.lists.end());
   into.point = from.point;
   into.are_shared |= from.are_shared;
+  into.are_written_by_others |= from.are_written_by_others;
   into.owner_of_listed = from.owner_of_listed;
 }
 

@@ -71,6 +71,10 @@ DeclaredFiles::Restored DeclaredFiles::compare(DeclaredNotes notes, bool is_of_t
     // A job that has finished removes its lists, and its checkpoint may still be resumed.
     if (const std::optional<std::string> lost = ClosedFiles::read_lists(notes); lost && is_of_this_job)
       doubts_.add(*lost, FileDoubt::kLost);
+    // Such a file stays as it is, and the watch judges what other ranks do to it.
+    for (auto& [name, note] : notes.files)
+      if (notes.are_written_by_others && note.evidence == DeclaredNote::Evidence::kNotedAnew)
+        note.state = NoteState::kReopened;
     added_.compare(notes.files);
     for (const auto& [name, note] : notes.files) {
       const bool is_own = note.owner == NoteOwner::kThisRank;
@@ -221,6 +225,7 @@ void DeclaredFiles::take_back(Open& open, uint64_t loop, DeclaredNote& note, Pro
   open.prologues[loop] = note.prologue;
   provisional_doubts_.erase(file.name());
   open.must_end_as.reset();
+  open.doubted_line.reset();
 }
 
 // A saved step had closed it, which the restart does not repeat. The program keeps its descriptor, through which
@@ -311,7 +316,7 @@ void DeclaredFiles::look_for_repeated_lines(uint64_t loop, const Restored& resto
         open->file.bytes_within(restored.point == kRestore ? first : base - std::min(base, kFileBlockBytes), base);
     const std::optional<size_t> place = only_place_of_first_line(fresh, saved);
     if (place && (restored.point == kRestore ? *place == 0 : fresh.starts_with(saved.substr(*place))))
-      doubts_.add(name, FileDoubt::kLineAgain);
+      open->doubted_line = {base, fresh.substr(0, fresh.find('\n') + 1)};
   }
 }
 

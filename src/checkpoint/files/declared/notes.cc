@@ -60,6 +60,7 @@ Bytes DeclaredNotes::encode() const {
   writer.put(point);
   writer.put(owner_of_listed);
   writer.put(are_shared);
+  writer.put(are_written_by_others);
   write_named(writer, files);
   write_named(writer, lists);
   return std::move(writer).seal(kDeclaredMagic, 1);
@@ -71,7 +72,8 @@ DeclaredNotes DeclaredNotes::decode(ByteView notes) {
   if (!reader) return {.point = Point::kAfterAStep};
   DeclaredNotes result{.point = reader->get<Point>()};
   result.owner_of_listed = reader->get<DeclaredNote::Owner>();
-  result.are_shared = reader->get<uint16_t>();
+  result.are_shared = reader->get<uint8_t>();
+  result.are_written_by_others = reader->get<uint8_t>();
   result.files = read_named<DeclaredNote>(*reader);
   result.lists = read_named<Prefix>(*reader);
   return result;

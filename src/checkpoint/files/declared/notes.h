@@ -46,6 +46,7 @@ struct DeclaredNote {
     kUnnoted,           // an open one, in notes that are passed on from a save that had none of it
     kRenamed,           // an open one, to which its name no longer leads
     kAppends,           // an added one, which can be written only at its end
+    kNotedAnew,         // a closed one, which has changed since
   };
 
   State state{};
@@ -75,7 +76,8 @@ struct DeclaredNotes {
 
   Point point{};
   DeclaredNote::Owner owner_of_listed{};  // of all that the lists name
-  uint16_t are_shared = 0;                // members remove files that others have closed
+  uint8_t are_shared = 0;                 // members remove files that others have closed
+  uint8_t are_written_by_others = 0;      // or write to them, so a save may have found one in the middle of a step
   NotesByName files;
   std::map<std::string, Prefix> lists;  // side files that have the notes of older closed files
 
