@@ -82,9 +82,9 @@ class AbortWithZero(EndingsTest):
 
 
 class OpenLoop(EndingsTest):
-    def test_ranks_that_all_exit_with_0_inside_it_have_not_finished(self) -> None:
+    def test_a_rank_that_exits_with_0_inside_it_has_failed_by_itself(self) -> None:
         (self.folder / "quit").touch()
-        job = self.run_job(1, test_program("checkpoint_moves_workload"), f"stop={self.stop_file}", f"quit={self.folder / 'quit'}")
+        job = self.run_job(2, test_program("checkpoint_moves_workload"), f"stop={self.stop_file}", f"quit={self.folder / 'quit'}")
         self.expect(job, 1, "in the middle of a checkpoint loop")
 
 
