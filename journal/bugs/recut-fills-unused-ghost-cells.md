@@ -26,3 +26,9 @@ A program can say it, by marking the array with a field that has the same extent
 **Tests.** `resize-fills-unused-ghost-cells`, `Recut.GhostCellsThatStoodForNothingKeepTheirOneValue` and the random programs of `OtherProgram`. `growing-from-one-rank-fills-unused-ghost-cells` is expected to fail.
 
 **Cost.** One more small round in a recut. The look at a side ends at the first two ghost cells that differ, and otherwise reads each block's surface.
+Restoring 320^3 floats with four ghost cells from 4 ranks onto 3, from a directory in memory on four shared cores, took these seconds. The builds ran in turn, and the noise hides any difference.
+
+| The field | Before | After |
+|---|---|---|
+| Zeros, so every side is read | 0.26, 0.20, 0.28 | 0.22, 0.28, 0.26 |
+| Random | 0.14, 0.18, 0.25 | 0.16, 0.25, 0.18 |
