@@ -32,6 +32,10 @@ uint64_t folder_to_share(const JobOptions& options, const Settings& settings) {
   return options.tasks > 0 && !settings.same_work ? CommandIdentity::of("", {}).folder : 0;
 }
 
+constexpr const char* kOtherStart =
+    "leaving the job, since it has started the survey afresh, and this host's --checkpoint-dir holds an earlier start; "
+    "empty that to join. To go on from it instead, stop the job, empty the other hosts' and begin with this one";
+
 }  // namespace
 
 Launcher::Launcher(const JobOptions& options, const Settings& settings, const std::vector<std::string>& command,
@@ -277,6 +281,8 @@ record::HostReport Launcher::follow_record() {
     report.done_earlier = ledger_->done_earlier(*record);
     report.own_redo = ledger_->own_redo(*record);
     report.doubts_ledger = ledger_->doubts_ledger();
+    if (ledger_->has_other_start(*record))
+      shutdown_.leave({.kind = Cause::Kind::kAbort, .text = kOtherStart}, 0, now());
   }
   report.store = store_.report();
   // A first host's old files refuse the job. A newcomer that stayed could write no share, and so spoil every save.

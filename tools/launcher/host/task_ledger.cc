@@ -96,11 +96,16 @@ record::TaskSet TaskLedger::synced() const {
   return began_ == 0 || list.began == began_ ? list.since(redos_) : record::TaskSet();
 }
 
+bool TaskLedger::has_other_start(const Record& record) const {
+  return ledger_ && record.tasks.has_begun_here && !ledger_->found().is_blank() &&
+         ledger_->found().began != record.tasks.began;
+}
+
 // Before this host's list is written over.
 void TaskLedger::follow_start(const Record& record) {
   if (std::exchange(began_, record.tasks.began) == record.tasks.began) return;
   next_write_ = {};
-  if (!ledger_ || !done_earlier(record).empty()) return;
+  if (!ledger_ || has_other_start(record) || !done_earlier(record).empty()) return;
   if (const record::DoneTasks& found = ledger_->found(); found.began != began_ && !found.done.empty())
     host_.output.say(
         fmt::format("warning: the survey has been started afresh since {} noted {} tasks as done, so that "
@@ -232,7 +237,7 @@ bool TaskLedger::may_write() const {
 }
 
 void TaskLedger::update(const Record& record) {
-  if (ledger_ && now() >= next_write_ && may_write() && own_redo(record).by_date.empty() &&
+  if (ledger_ && now() >= next_write_ && may_write() && own_redo(record).by_date.empty() && !has_other_start(record) &&
       done_earlier(record).began <= record.tasks.began) {
     next_write_ = now() + std::max(kLedgerInterval, record.hosts * kLedgerIntervalPerHost);
     ledger_->write(record.tasks.list());

@@ -28,6 +28,8 @@ class TaskLedger {
   record::DoneTasks done_earlier(const Record& record) const;
   record::Redos own_redo(const Record& record) const;
   bool doubts_ledger() const { return ledger_ && ledger_->has_doubts(); }
+  // Only the user knows whether this job was to start afresh, or to go on from what this host's disk has.
+  bool has_other_start(const Record& record) const;
   std::optional<record::LedgerReport> ledger_report() const;
   // Throws once it is known that this host's disk is another command's.
   void settle_doubts(const Record& record, bool is_newcomer);

@@ -42,7 +42,8 @@ void plan_runs(const Record& record, const StoreReports& reports, Duration waite
   }
   const bool has_disks = begin.run > 1;
   if (has_disks && (record.hosts > 1 || record.restarts > 0) && waited < kEarlySpareTimeout) return;
-  begin.run = round_up(begin.run, kRunsPerSecond) + record.job % kRunsPerSecond;
+  begin.run = round_up(std::max(begin.run, has_disks ? record.tasks.first_run() : 0), kRunsPerSecond) +
+              record.job % kRunsPerSecond;
   for (const WorldId world : asked)
     if (record.worlds.contains(world) && record.catalog.of(world).run == 0) changes.push_back({world, begin});
 }

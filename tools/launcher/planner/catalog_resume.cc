@@ -360,7 +360,8 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
   std::map<ObjectKey, Evidence> objects = gather_evidence(record, reports, [&](const CheckpointId& id) {
     const uint64_t run = catalog.of(id.world).run;
     return (record.worlds.contains(id.world) || is_unfinished_task(record, id.world)) &&
-           catalog.may_resume(id.world, id.object) && (run == 0 || id.stamp.run < run);
+           catalog.may_resume(id.world, id.object) && (run == 0 || id.stamp.run < run) &&
+           id.stamp.run >= record.tasks.first_run();
   });
   for (const auto& [member, store] : reports)
     for (const auto& [world, object, requester] : store->wishes)

@@ -81,7 +81,11 @@ void carry_out(Record& record, const Open& change) {
 
 void carry_out(Record& record, const PlaceTask& change) {
   Tasks& tasks = record.tasks;
-  if (tasks.began == 0 && tasks.list().is_blank()) tasks.began = record.choice.date, tasks.has_begun_here = true;
+  if (tasks.began == 0 && tasks.list().is_blank()) {
+    tasks.began = record.choice.date;
+    tasks.began_empty = record.catalog.least_run == 0;
+    tasks.has_begun_here = true;
+  }
   if (!record.worlds.contains(change.task)) {
     HALYARD_ASSERT(change.task == tasks.first_unbegun(0));
     if (tasks.reopened.empty()) tasks.next = tasks.done.first_missing(change.task + 1);

@@ -112,7 +112,7 @@ void DoneTasks::add(const DoneTasks& others) {
     if (others.began > began) *this = others;
     return;
   }
-  began = std::max(began, others.began);
+  if (others.began > began) began = others.began, began_empty = others.began_empty;
   marks = marks.without(others.redos.unknown_to(redos));
   marks.add(others.marks.without(redos.unknown_to(others.redos)));
   done = since(others.redos);
@@ -143,13 +143,13 @@ DoneTasks Tasks::news_in(const DoneTasks& found) const {
   of_earlier_jobs.add(news);
   TaskMarks more = found.marks.without(redos.unknown_to(found.redos)).of(of_earlier_jobs);
   if (ever_done().includes(news) && marks.includes(more)) return {};
-  return {std::move(news), found.redos, std::move(more), found.began};
+  return {std::move(news), found.redos, std::move(more), found.began, found.began_empty};
 }
 
 void Tasks::take_up(const DoneTasks& news) {
   TaskSet redone = news.redos.unknown_to(redos);
   if (news.is_of_other_start(list())) redone.add(0, TaskSet::kNoEnd);
-  began = std::max(began, news.began);
+  if (news.began > began) began = news.began, began_empty = news.began_empty;
   const TaskSet undone = inherited.without(inherited.without(redone));
   inherited = inherited.without(undone);
   done = done.without(undone);

@@ -74,7 +74,8 @@ struct DoneTasks {
   TaskMarks marks{};
   // The date of the job that began the survey with no list. It is 0 before that, and in the lists of 0.3.0.
   uint64_t began = 0;
-  HALYARD_FIELDS(done, redos, marks, began)
+  bool began_empty = false;  // the disks had no checkpoint either, so none of an earlier run is this survey's
+  HALYARD_FIELDS(done, redos, marks, began, began_empty)
 
   bool is_blank() const { return began == 0 && done.empty(); }
   // The user has started afresh while a disk was away, so one of the two no longer holds.
@@ -109,17 +110,20 @@ struct Tasks {
   Redos redos;
   bool has_own_redo = false;  // this job's is among those
   TaskMarks marks;
-  uint64_t began = 0;           // as in DoneTasks
-  bool has_begun_here = false;  // so every list of another start is older, whatever its date
+  uint64_t began = 0;  // these two are as in DoneTasks
+  bool began_empty = false;
+  bool has_begun_here = false;  // so it takes no list of another start, whatever its date
   HALYARD_FIELDS(count, ranks, next, done, failed, failures, done_beyond, inherited, reopened, redos, has_own_redo,
-                 marks, began, has_begun_here)
+                 marks, began, began_empty, has_begun_here)
 
   // The first from that one on that is yet to begin, or at least `count`.
   WorldId first_unbegun(WorldId from) const;
 
   // What the disks are to note.
   TaskSet ever_done() const;
-  DoneTasks list() const { return {ever_done(), redos, marks, began}; }
+  DoneTasks list() const { return {ever_done(), redos, marks, began, began_empty}; }
+  // No checkpoint of the survey has a lower Stamp::run, which is a date too.
+  uint64_t first_run() const { return began_empty ? began : 0; }
   // What an earlier job's record of done tasks adds to this one. A task that has begun again is left to finish.
   DoneTasks news_in(const DoneTasks& found) const;
   void take_up(const DoneTasks& news);

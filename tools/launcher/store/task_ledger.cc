@@ -25,9 +25,10 @@ struct LedgerPage {
   record::TaskMarks marks{};    // the two that are kept come next, unless the file is too old
   uint64_t began = 0;           // and then this
   ProgramLinks hidden_links{};  // and these
+  bool began_empty = false;     // and this
   HALYARD_FIELDS(format, work, done)
 
-  record::DoneTasks tasks() const { return {done, redos, marks, began}; }
+  record::DoneTasks tasks() const { return {done, redos, marks, began, began_empty}; }
   void add(const record::DoneTasks& more) {
     record::DoneTasks all = tasks();
     all.add(more);
@@ -35,6 +36,7 @@ struct LedgerPage {
   }
   void set(record::DoneTasks all) {
     began = all.began;
+    began_empty = all.began_empty;
     done = std::move(all.done);
     redos = std::move(all.redos);
     marks = std::move(all.marks);
@@ -72,6 +74,7 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   if (!body.empty()) encoding::take(body, page.marks.with_own_inputs);
   if (!body.empty()) encoding::take(body, page.began);
   if (!body.empty()) encoding::take(body, page.hidden_links);
+  if (!body.empty()) encoding::take(body, page.began_empty);
   return page;
 }
 
@@ -168,7 +171,8 @@ struct TaskLedger::State {
   void take_up(const std::string& name, const LedgerPage& earlier) {
     record::TaskMarks marks = earlier.marks;
     if (earlier.inputs.empty() && !survey.has_no_input) marks.without_inputs = earlier.done;
-    page.add({earlier.done.without(survey.redone), earlier.redos, marks.without(survey.redone), earlier.began});
+    page.add({earlier.done.without(survey.redone), earlier.redos, marks.without(survey.redone), earlier.began,
+              earlier.began_empty});
     covered.push_back(name);
   }
 
@@ -219,12 +223,15 @@ struct TaskLedger::State {
   void read(const std::string& name) {
     const Fd file = archive::open_if_there(directory / name);
     if (!file) return;
-    const std::optional<LedgerPage> earlier = parse_page(archive::read_whole(file));
+    std::optional<LedgerPage> earlier = parse_page(archive::read_whole(file));
     if (!earlier)
       return warnings.push_back(
           fmt::format("{} is damaged, so any task that only it records will run again", (directory / name).string()));
     // A command that has left nothing, as a mistyped one does, has no claim on the directory.
-    if (earlier->done == record::TaskSet() && !has_checkpoints(directory)) return take_up(name, *earlier);
+    if (earlier->done == record::TaskSet() && !has_checkpoints(directory)) {
+      earlier->began = 0;
+      return take_up(name, *earlier);
+    }
     require_same_survey(*earlier);
     if (!difference_from(*earlier)) return take_up(name, *earlier);
     doubted.emplace(name, *earlier);
@@ -250,6 +257,7 @@ struct TaskLedger::State {
     encoding::put(body, page.marks.with_own_inputs);
     encoding::put(body, page.began);
     encoding::put(body, survey.hidden_links);
+    encoding::put(body, page.began_empty);
     const uint64_t checksum = digest(body);
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
     require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));
