@@ -54,8 +54,8 @@ class OrphanKiller::Guard {
     Fd descriptor;
     errno = 0;
     if (!receive_packet(launcher, writable_bytes_of(gift), descriptor)) return errno == EAGAIN || errno == EINTR;
-    if (gift.kind == Gift::kMember) held_[gift.slot].member = std::move(descriptor);
     if (gift.kind == Gift::kLog) held_[gift.slot].log = ContactLog::open(descriptor);
+    if (gift.kind == Gift::kMember) held_[gift.slot].member = std::move(descriptor);
     return true;
   }
 
