@@ -7,7 +7,7 @@
 **Cause.** A recut gave every ghost cell inside the grid its owner's value, which is right for an array that is exchanged at the end of a step.
 
 **Fix.** The readers look at the saved ghost cells inside the grid, and at the cells next to each cut. If the former all have one value and the latter do not, the ghost cells were no copies at the save.
-So the program either leaves them alone or fills them before it reads them, and they get that value. Only the innermost layer counts as evidence, since a program that exchanges every second step has stale outer layers.
+So the program either leaves them alone or fills them before it reads them, and they get that value. A lone ghost cell counts only if it is zero, as for padding. Only the innermost layer counts as evidence, since a program that exchanges every second step has stale outer layers.
 
 **A wrong guess.** At first the evidence of all axes was pooled. A model tester showed, in `recut-zeroes-ghost-cells-of-one-axis`, a staggered velocity that keeps true copies below its block in x only. Saved with cuts in y and resumed with cuts in x too,
 it lost them, and a right program became wrong. Each side of each axis now has its own evidence.

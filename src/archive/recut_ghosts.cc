@@ -6,7 +6,7 @@
 namespace halyard::archive {
 namespace {
 
-enum class Variety : uint8_t { kNone, kOne, kMixed };
+enum class Variety : uint8_t { kNone, kLone, kAlike, kMixed };
 
 bool has_ghosts(const Piece& piece) {
   return piece.section && piece.section->is_array() &&
@@ -58,14 +58,17 @@ std::pair<size_t, size_t> part_of_row(const FieldShape& shape, const PlacedLayou
 }  // namespace
 
 void GhostSurvey::Values::add(ByteView cells, size_t cell_bytes) {
+  are_several |= !first.empty() || cells.size() > cell_bytes;
   if (first.empty()) first.assign(cells.begin(), cells.begin() + static_cast<ptrdiff_t>(cell_bytes));
   are_mixed = are_mixed || std::memcmp(first.data(), cells.data(), cell_bytes) != 0 ||
               std::memcmp(cells.data(), cells.data() + cell_bytes, cells.size() - cell_bytes) != 0;
 }
 
+// As with padding, a lone cell shows nothing by being like itself, and must be zero.
 bool GhostSurvey::Side::is_unused() const {
-  return !ghosts.first.empty() && !ghosts.are_mixed && !edges.first.empty() &&
-         (edges.are_mixed || edges.first != ghosts.first);
+  if (ghosts.first.empty() || ghosts.are_mixed || edges.first.empty()) return false;
+  if (!ghosts.are_several && std::ranges::max(ghosts.first) != std::byte{0}) return false;
+  return edges.are_mixed || edges.first != ghosts.first;
 }
 
 // It makes one pass, since only a window of a file is in memory.
@@ -106,7 +109,8 @@ Bytes GhostSurvey::encode() const {
     for (const Side& side : seen_[index])
       for (const Values* values : {&side.ghosts, &side.edges}) {
         using enum Variety;
-        bytes.push_back(static_cast<std::byte>(values->are_mixed ? kMixed : values->first.empty() ? kNone : kOne));
+        const Variety if_alike = values->are_several ? kAlike : values->first.empty() ? kNone : kLone;
+        bytes.push_back(static_cast<std::byte>(values->are_mixed ? kMixed : if_alike));
         const size_t start = bytes.size();
         bytes.resize(start + pieces_[index].section.value().shape.cell_bytes());
         copy_bytes(values->first, ByteSpan(bytes).subspan(start));
@@ -123,6 +127,7 @@ void GhostSurvey::merge(ByteView encoded) {
       for (Values* values : {&side.ghosts, &side.edges}) {
         const auto variety = static_cast<Variety>(encoded[0]);
         if (variety != Variety::kNone) values->add(encoded.subspan(1, cell_bytes), cell_bytes);
+        values->are_several |= variety == Variety::kAlike;
         values->are_mixed |= variety == Variety::kMixed;
         encoded = encoded.subspan(1 + cell_bytes);
       }
@@ -133,12 +138,16 @@ void GhostSurvey::share(Rounds& rounds) {
   const Bytes own = encode();
   if (own.empty()) return;
   Bytes all(rounds.member() == 0 ? own.size() * rounds.members() : 0);
+  const auto forget = [&] { seen_.assign(pieces_.size(), {}); };  // so that no cell counts twice
   const auto merge_all = [&] {
+    forget();
     for (size_t at = 0; at < all.size(); at += own.size()) merge(ByteView(all).subspan(at, own.size()));
     return encode();
   };
   const auto tell = [&](ByteSpan to) { copy_bytes(own, to); };
-  merge(rounds.run_on_bytes(own.size(), tell, all, merge_all));
+  const Bytes merged = rounds.run_on_bytes(own.size(), tell, all, merge_all);
+  forget();
+  merge(merged);
 }
 
 void GhostSurvey::fill_unused(ByteSpan state) const {

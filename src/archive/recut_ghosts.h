@@ -24,6 +24,7 @@ class GhostSurvey {
   // Some cells.
   struct Values {
     Bytes first;
+    bool are_several = false;
     bool are_mixed = false;
 
     void add(ByteView cells, size_t cell_bytes);

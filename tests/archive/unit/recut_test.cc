@@ -40,19 +40,24 @@ std::string recut_text(const std::vector<SavedPart>& parts, SavedPart own) try {
 }
 
 TEST(Recut, AGhostCellGetsItsOwnersValueInsideTheGridAndTheSavedOneBeyondIt) {
-  const std::vector parts{field_part(6, "?6789>"), field_part(0, "<012a"), field_part(3, "b345c")};
+  const std::vector parts{field_part(6, "?6789>"), field_part(0, "<012345?")};
   EXPECT_EQ(recut_text(parts, field_part(0, "............")), "<0123456789>");
-  EXPECT_EQ(recut_text(parts, field_part(3, "......")), "234567");
+  EXPECT_EQ(recut_text(parts, field_part(3, ".....")), "23456");
   EXPECT_EQ(recut_text(parts, field_part(6, ".....", 1)), "5678.");
 }
 
 TEST(Recut, GhostCellsThatStoodForNothingKeepTheirOneValue) {
-  EXPECT_EQ(recut_text({field_part(0, "<012345-"), field_part(6, "-6789>")}, field_part(3, ".....")), "-345-");
-  EXPECT_EQ(recut_text({field_part(0, "<01234--"), field_part(6, "--789>")}, field_part(2, "....")), "1234");
+  EXPECT_EQ(
+      recut_text({field_part(0, "<01-"), field_part(2, "-2345-"), field_part(6, "-6789>")}, field_part(3, ".....")),
+      "-345-");
+  EXPECT_EQ(recut_text({field_part(0, "<0--"), field_part(2, "--34--"), field_part(6, "--789>")}, field_part(4, "...")),
+            "34-");
 }
 
 TEST(Recut, ButOnlyOnTheSideThatHasShownIt) {
-  EXPECT_EQ(recut_text({field_part(0, "<012345-"), field_part(6, "56789>")}, field_part(3, ".....")), "2345-");
+  EXPECT_EQ(
+      recut_text({field_part(0, "<01-"), field_part(2, "12345-"), field_part(6, "56789>")}, field_part(3, ".....")),
+      "2345-");
 }
 
 TEST(Recut, ABlockThatIsCutAsBeforeKeepsItsSavedGhostCells) {
@@ -69,7 +74,7 @@ TEST(Recut, PaddingThatMayBeStateIsRefused) {
 
 TEST(Recut, PaddingOfOneValueIsRestoredUnlessTheMembersDifferInIt) {
   const SavedPart low = field_part(0, "<012345?xx", 2);
-  EXPECT_EQ(recut_text({low, field_part(6, "56789>")}, field_part(8, ".......", 3)), "789>xxx");
+  EXPECT_EQ(recut_text({low, field_part(6, "?6789>")}, field_part(8, ".......", 3)), "789>xxx");
   EXPECT_THAT(recut_text({low, field_part(6, "?6789>yy", 2)}, field_part(8, "....")),
               HasSubstr("padding of 'u' differs"));
 }
