@@ -6,7 +6,7 @@
 |---|---|---|---|
 | `host-without-udp-uses-up-the-restarts` | One host of four passed only TCP. Each restart waited 60 s and failed, though a spare was free. | An observer that nobody had heard was excused for the whole start-up timeout. `halyard_init` then timed out, and the first rank to exit got the blame. | In a small job's restart the excuse lasts a sixth of that. The host then gets a verdict, and is set aside at its second. |
 | `host-0s-small-mtu-ends-a-job-with-spares` | Host 0 of two lost its large packets. The healthy host and then each spare were evicted, and the job ended. | Between two hosts the ranks evict the higher, and the planner blamed that one | It blames the end that was also at the cut before |
-| `small-mtu-and-a-restart-end-the-job` | The same on five hosts with no spare, and a rank was killed before the verdict. The job ended. | The third incarnation that lost large packets was fatal, on the belief that the bad host had been set aside by then | Only incarnations that the network has ended count |
+| `small-mtu-and-a-restart-end-the-job` | The same on five hosts with no spare, and a rank was killed before the verdict. The job ended. | The third incarnation that lost large packets was fatal, on the belief that the bad host had been set aside by then | It is fatal only once the hosts have really changed, or at the fifth. Our first fix only left the kill out of the count, and failed 2 runs of 20 under load. |
 | `large-packets-cut-inwards-are-reported-late` | Large packets to one host vanished, and the error took 3 to 12 s | Each new relayed path filled the relay's buffers, which counted as progress and began the stall anew | Unless the link is congested, a relay excuses a stall only if it moves bulk at three reviews in a row. The error now takes 2.7 s. |
 
 The finder guessed that the last was a false sign of congestion. A trace of the backlog showed none, and showed its age jump back to 0.6 s.

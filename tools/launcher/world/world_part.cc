@@ -18,9 +18,9 @@ using Rejoin = RankProcess::Rejoin;
 using record::Duties;
 using record::WorldReport;
 
-// A world whose first incarnations have all lost large packets here ends. Once so many have ended for that alone, one
-// bad host has been set aside.
-constexpr uint32_t kMtuFailuresToSetAside = 2;
+// A world whose first incarnations have all lost large packets here ends. Two must have ended for that alone, and a
+// host been set aside in vain. After so many, none can be.
+constexpr size_t kMostMtuFailures = 4;
 
 std::string_view name_of(Milestone milestone) {
   constexpr std::array kNames{"interrupted", "restored", "stepping", "saved"};
@@ -395,7 +395,8 @@ void WorldPart::close(const Cause& cause, Time now) {
   if (run_->times.closed_at() != kNever) return;
   run_->times.note_closed(now);
   run_->cause = cause;
-  mtu_failures_ += run_->has_mtu_mismatch && cause.kind <= Cause::Kind::kCut && cause.kind != Cause::Kind::kHostLost;
+  if (run_->has_mtu_mismatch && cause.kind <= Cause::Kind::kCut && cause.kind != Cause::Kind::kHostLost)
+    mtu_failures_.push_back(run_->start.world.hosts());
   ranks_.cancel_starts();
   run_->fault_finder.on_closed(cause);
   run_->admission.page().closed = 1;
@@ -518,14 +519,19 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
     case Report::Kind::kMtuMismatch:
       if (std::exchange(run_->has_mtu_mismatch, true)) return;
       ++mtu_mismatches_;
-      return run_->fault_finder.on_mtu_mismatch(
-          report.rank, mtu_failures_ >= kMtuFailuresToSetAside && mtu_mismatches_ > run_->start.world.incarnation);
+      return run_->fault_finder.on_mtu_mismatch(report.rank, is_mtu_hopeless());
     case Report::Kind::kAbort:
       run_->aborting.insert(rank);
       return;
     default:
       return on_checkpoint_report(process, report, std::move(attachment));
   }
+}
+
+bool WorldPart::is_mtu_hopeless() const {
+  const record::World& world = run_->start.world;
+  if (mtu_mismatches_ <= world.incarnation || mtu_failures_.size() < 2) return false;
+  return mtu_failures_.size() >= kMostMtuFailures || mtu_failures_.front() != world.hosts();
 }
 
 void WorldPart::on_checkpoint_report(RankProcess& process, const Report& report, Fd attachment) {

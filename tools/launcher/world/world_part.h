@@ -86,6 +86,7 @@ class WorldPart final : LocalRanks::Listener {
 
   bool is_running() const { return duties_.state() == record::Duties::State::kRunning; }
   bool is_watched() const;
+  bool is_mtu_hopeless() const;
   RunTimes::Ranks state_of_ranks() const;
   record::WorldReport::Readiness readiness(record::Version move, Time now) const;
   record::Duties::Facts facts(const Record& record, const Circumstances& circumstances, Time now) const;
@@ -137,7 +138,7 @@ class WorldPart final : LocalRanks::Listener {
   mesh::SharedBaseline baseline_;   // on its way from one run to the next
   std::unique_ptr<Run> run_;        // there is one whenever there is a process
   uint32_t mtu_mismatches_ = 0;     // incarnations that have had one here
-  uint32_t mtu_failures_ = 0;       // those of them that nothing else has ended
+  std::vector<std::vector<Token>> mtu_failures_;  // the hosts of those that nothing else has ended
   bool keeps_seats_ = false;        // its task waits for room, and may well come back here
   std::optional<Duration> set_up_;  // how long the first rank here took to reach halyard_init
   std::optional<Notice> notice_;
