@@ -4,6 +4,8 @@
 
 #include <dirent.h>
 
+#include <cstddef>
+
 #include "checkpoint/files/open_calls.h"
 
 // The rows are as in HALYARD_OPEN_CALLS.
