@@ -135,12 +135,12 @@ class WorldPart final : LocalRanks::Listener {
   record::Vigil vigil_;
   LocalRanks ranks_;
   Time began_;
-  mesh::SharedBaseline baseline_;   // on its way from one run to the next
-  std::unique_ptr<Run> run_;        // there is one whenever there is a process
-  uint32_t mtu_mismatches_ = 0;     // incarnations that have had one here
+  mesh::SharedBaseline baseline_;                 // on its way from one run to the next
+  std::unique_ptr<Run> run_;                      // there is one whenever there is a process
+  uint32_t mtu_mismatches_ = 0;                   // incarnations that have had one here
   std::vector<std::vector<Token>> mtu_failures_;  // the hosts of those that nothing else has ended
-  bool keeps_seats_ = false;        // its task waits for room, and may well come back here
-  std::optional<Duration> set_up_;  // how long the first rank here took to reach halyard_init
+  bool keeps_seats_ = false;                      // its task waits for room, and may well come back here
+  std::optional<Duration> set_up_;                // how long the first rank here took to reach halyard_init
   std::optional<Notice> notice_;
   std::string doubt_;
   archive::TaskInputs inputs_;
