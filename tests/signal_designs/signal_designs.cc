@@ -30,6 +30,9 @@ void send(Design design, uint64_t* slot, std::span<const uint64_t> source, uint6
   ASSERT_OK(halyard_atomic(kDefault, HALYARD_ATOMIC_ADD, signal, 8, 1, 0, nullptr, 1));
 }
 
+// The unordered design is meant to race with the kernel's write, which the thread sanitizer would now and then report.
+[[gnu::no_sanitize_thread, gnu::noinline]] uint64_t read_racing(const volatile uint64_t* word) { return *word; }
+
 // Returns, on rank 1, how many signals came before their data.
 uint64_t measure(const char* name, Design design, size_t bytes) {
   const char* seconds = getenv("SECONDS_EACH");
@@ -48,7 +51,8 @@ uint64_t measure(const char* name, Design design, size_t bytes) {
         send(design, &slots[slot * words], source, &signals[slot]);
       } else {
         await(&signals[slot], round);
-        early += __atomic_load_n(&slots[(slot + 1) * words - 1], __ATOMIC_ACQUIRE) != round;
+        const uint64_t* last = &slots[(slot + 1) * words - 1];
+        early += (design == Design::kUnordered ? read_racing(last) : __atomic_load_n(last, __ATOMIC_ACQUIRE)) != round;
       }
     }
     EXPECT_OK(halyard_quiet(kDefault));
