@@ -55,7 +55,7 @@ A save reads and syncs a changed file on the program's thread. A file that a ste
 | **The watch's log** | Taken. The slow look at all stays for what other processes do, and a blind watch makes each save look at all. |
 
 A member's log also shows whether its steps remove files that it has not written. If one does, and one has closed declared files, they meet at each save as for symmetric memory, and once more at the point.
-Other jobs pay one word in the vote. Pooling the members' logs in place of a meeting would wait for nobody, but a file that goes before its first save has no link, so its bytes would be lost all the same.
+Other jobs pay three words in the vote. If a member writes to another's file, [a changed one is not taken back](bugs/what-lies-around-a-declared-file.md#found-in-those-fixes-and-in-the-new-rule-for-closed-files). Pooling the members' logs in place of a meeting would wait for nobody, but a file that goes before its first save has no link, so its bytes would be lost all the same.
 
 ## Side files of other work
 

@@ -21,7 +21,7 @@ Another model tester found these. The first and the last were regressions.
 
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
-| `closed-declared-file-loses-another-ranks-writes` | Rank 1 wrote to a file that rank 0 had closed. A restart lost its bytes, with status 0. | A save noted the file in the middle of rank 1's step, and the restore put that version back. | If any member has opened another's file for writing, a closed file that has changed stays as it is, and the watch judges it. |
+| `closed-declared-file-loses-another-ranks-writes` | Rank 1 wrote to a file that rank 0 had closed. A restart lost its bytes, with status 0. | A save noted the file in the middle of rank 1's step, and the restore put that version back. | If any member has opened another's file for writing, a closed file that has changed stays as it is, and the watch judges it. One that has changed only since the save's look is named. |
 | `declared-layout-then-add-loses-saved-steps` | The set-up laid a file out through Halyard, and added it. A restart lost the saved steps. | Only the watch was asked whether it had been emptied, and that does not see the library's own opening. | It counts too, and the file is named. |
 | `declared-bzip2-stream-loses-saved-steps` | libbz2 over a declared `FILE*` lost the saved steps. | It writes nothing for its first 900 kB, so the save saw an empty file. | A file that has gone back to nothing, and ends up compressed, is named. So is a right one that is opened before the loop and compressed after it: open it there. |
 | `frames-saved-by-hand-end-with-65` | A restart from the first save of a trajectory ended with 65. | A frame's first line passed for [a repeated heading](saves-by-hand-and-added-files.md). | The doubt goes if later steps write that line too. |

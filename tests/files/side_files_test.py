@@ -87,6 +87,22 @@ loop(saving("later"), lambda step: reach(f"later{step}"))""")
             loop(saving(), lambda step: (print(step, file=file), reach(step, file)))""")
         self.assert_in_doubt(self.job("8"), "the file 'report'")
 
+    def test_and_one_that_another_rank_adds_to_just_after_the_saves_look(self) -> None:
+        self.program("""
+            def work(first):
+                for step in range(first, 12):
+                    checkpoint.step(step)
+                    WRITES and step == 5 and open("go", "w").close()
+                    checkpoint.wait(), reach(step)
+                    WRITES and step == 4 and declared().close()
+                    halyard.world.barrier()
+                    if step == 4 and not WRITES:
+                        hold("go"), open("report", "a").write("late")
+            halyard.ignore_files("go")
+            checkpoint = saving()
+            checkpoint.run(work)""")
+        self.assert_in_doubt(self.job("8"), "the file 'report'")
+
     def test_side_files_of_other_work_stay_until_that_has_ended_and_do_not_pile_up(self) -> None:
         self.program(ONE_LOOP)
         self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")

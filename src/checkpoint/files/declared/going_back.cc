@@ -57,12 +57,12 @@ std::optional<size_t> only_place_of_first_line(std::string_view fresh, const std
   return place != std::string::npos && place == lines.rfind(line) ? std::optional(place) : std::nullopt;
 }
 
-// Another rank may have flushed a saved step's bytes just after the save had looked. `remade` is the restart's own.
-bool has_changed_around_save(const DeclaredNote& note, const ClosedFiles::Record* remade) {
+// Another rank may have written a saved step's bytes just after the save had looked. `remade` is the restart's own.
+bool has_changed_around_save(const std::string& name, const DeclaredNote& note, const ClosedFiles::Record* remade) {
   if (note.evidence == DeclaredNote::Evidence::kNotedAnew) return true;
-  if (note.state != NoteState::kClosed || !remade || remade->older.empty()) return false;
-  const FileFacts older = FileFacts::of(remade->older);
-  return older.inode == note.inode && (older.length != note.bytes.length || older.written_at != note.written_at);
+  if (note.state != NoteState::kClosed || (remade && remade->older.empty())) return false;
+  const FileFacts found = FileFacts::of(remade ? remade->older : name);
+  return found.inode == note.inode && (found.length != note.bytes.length || found.written_at != note.written_at);
 }
 
 FileDoubt doubt_of_loss(const DeclaredNote& note) {
@@ -81,7 +81,7 @@ DeclaredFiles::Restored DeclaredFiles::compare(DeclaredNotes notes, bool is_of_t
       doubts_.add(*lost, FileDoubt::kLost);
     // Such a file stays as it is, and the watch judges what other ranks do to it.
     for (auto& [name, note] : notes.files)
-      if (notes.are_written_by_others && has_changed_around_save(note, closed_.find(name)))
+      if (notes.are_written_by_others && has_changed_around_save(name, note, closed_.find(name)))
         note.state = NoteState::kReopened;
     added_.compare(notes.files);
     for (const auto& [name, note] : notes.files) {
