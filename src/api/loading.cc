@@ -3,6 +3,7 @@
 #include "api/loading.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -10,6 +11,8 @@
 
 #include "base/proc.h"
 #include "bootstrap/control.h"
+#include "bootstrap/lone_abort.h"
+#include "bootstrap/lone_ranks.h"
 #include "bootstrap/sources.h"
 
 namespace halyard {
@@ -40,16 +43,29 @@ void report_unloading(int status, void* /*nothing*/) {
   report_as_loader({.kind = Report::Kind::kUnloaded, .exit_status = status & 255});
 }
 
-void report_loading(int /*count*/, char** /*arguments*/, char** variable) {
+// A script may well ask it something, and go by its status.
+bool is_our_own_command(std::string_view name) { return name.substr(name.rfind('/') + 1) == "halyard"; }
+
+// A shell drops the status of any but the last command of a pipeline.
+bool is_in_a_pipeline() {
+  struct stat output {};
+  return fstat(STDOUT_FILENO, &output) == 0 && S_ISFIFO(output.st_mode) && !LoneRanks::is_marked(STDOUT_FILENO);
+}
+
+void report_loading(int count, char** arguments, char** variable) {
   constexpr std::string_view kName = "HALYARD_LAUNCHER_FD=";
+  bool is_only_rank = false;
+  for (char** each = variable; each && *each; ++each) is_only_rank |= std::string_view(*each) == "PMI_SIZE=1";
   while (variable && *variable && !std::string_view(*variable).starts_with(kName)) ++variable;
-  if (!variable || !*variable) return;
+  if (!variable || !*variable || (count > 0 && is_our_own_command(arguments[0]))) return;
   const int before = errno;
   loaders_control = std::atoi(*variable + kName.size());
   const Fd control = copy_of_control();
   if (const Fd pidfd = control && !is_bare_fork() ? pidfd_if_wrapped(control) : Fd())
-    if (send_packet(control, bytes_of(Report{.kind = Report::Kind::kLoaded}), &pidfd)) loader = getpid();
+    if (send_packet(control, bytes_of(Report{.kind = Report::Kind::kLoaded, .step = is_in_a_pipeline()}), &pidfd))
+      loader = getpid();
   if (loader != 0) on_exit(report_unloading, nullptr);
+  if (control && is_only_rank) take_exit_inside_mpi_abort_for_abort();
   errno = before;
 }
 

@@ -24,6 +24,10 @@ HALYARD_API halyard_status halyard_private_finalize_at_exit(int exit_status) {
   return halyard_finalize();
 }
 
+HALYARD_API halyard_status halyard_private_note_unfinalized_exit() {
+  return guarded([] { process().agent().bootstrap().report({.kind = Report::Kind::kExitingUnfinalized}, {}); });
+}
+
 HALYARD_API halyard_status halyard_private_exit_if_restarting() {
   return guarded([] { checkpoint::exit_if_restarting(process().agent()); });
 }

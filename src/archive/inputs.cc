@@ -88,7 +88,11 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
     outline_ = mix(outline_, number_of_name(name), facts.st_size, facts.st_ino, facts.st_ctim.tv_sec,
                    facts.st_ctim.tv_nsec, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
     stamp_ = mix(stamp_, outline_, facts.st_dev);
-    writings_ = mix(writings_, number_of_name(name), facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+    const bool is_bytecode = path.parent_path().filename() == "__pycache__";
+    has_bytecode_ |= is_bytecode;
+    if (!is_bytecode)
+      writings_ = mix(writings_, number_of_name(name), facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec,
+                      facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
   }
   if (S_ISREG(facts.st_mode)) note_change(path, facts.st_ctim);
   note_links(path);

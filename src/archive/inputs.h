@@ -49,8 +49,10 @@ class InputListing {
   uint64_t outline() const { return outline_; }
   // Of their devices too. It means something only on this machine, where it may save reading them again.
   uint64_t stamp() const { return stamp_; }
-  // Of their names, sizes and times of writing, which a new link or mode leaves alone.
+  // Of their names, sizes and times, but for those that Python keeps in a __pycache__.
   uint64_t writings() const { return writings_; }
+  bool has_bytecode() const { return has_bytecode_; }  // there are such
+  std::chrono::system_clock::time_point changed_at() const { return changed_at_; }
   // Until a further change is sure to alter the stamp.
   Duration time_to_settle() const;
   // The file, folder or link that was changed last, if that was later. The file system's clock says when.
@@ -79,6 +81,7 @@ class InputListing {
   uint64_t bytes_ = 0, outline_ = 0, stamp_ = 0, writings_ = 0;
   std::chrono::system_clock::time_point changed_at_;
   std::filesystem::path changed_last_;
+  bool has_bytecode_ = false;
 };
 
 // Throws unless the path can be an input of work that keeps its checkpoints in `directory`, which may be empty.

@@ -188,7 +188,7 @@ void Bootstrap::hold_back_failures(bool holds) {
   holds_back_failures_ = holds;
   const std::optional<Report> failure = std::exchange(first_held_back_, std::nullopt);
   lock.unlock();
-  if (holds) report({.kind = Kind::kUnwatched}, {});
+  report({.kind = holds ? Kind::kUnwatched : Kind::kWatchedAgain}, {});
   if (failure) report_failure(*failure);
 }
 

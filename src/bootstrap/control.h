@@ -58,12 +58,14 @@ struct Report {
                         // of the job that saved it
     kRecut,  // ahead of a save: a `step` of 1 says that no other shape can go on from it, and it carries a file with
              // why
-    kGridTakesCuts,  // it has made one that would, whose digest_of_grid_size is in `step`
-    kLoneMpi,        // its Open MPI has started as a job of one
-    kEnteringInit,   // a process that has reported kLoaded has called halyard_init, with or without a communicator
-    kLoopBegun,      // halyard_checkpoint_loop has entered its body
-    kLoopEnded,      // and has come to its end
-    kInputsOfTask,   // carries a file with the archive::TaskInputs that it has not told of yet
+    kGridTakesCuts,       // it has made one that would, whose digest_of_grid_size is in `step`
+    kLoneMpi,             // its Open MPI has started as a job of one
+    kEnteringInit,        // a process that has reported kLoaded has called halyard_init, with or without a communicator
+    kLoopBegun,           // halyard_checkpoint_loop has entered its body
+    kLoopEnded,           // and has come to its end
+    kInputsOfTask,        // carries a file with the archive::TaskInputs that it has not told of yet
+    kExitingUnfinalized,  // the library is about to finalize for a program that has not
+    kWatchedAgain,        // it takes back kUnwatched
   };
 
   Kind kind{};
@@ -78,6 +80,7 @@ struct Report {
   ProgramMark program;              // with kEndpoint
   Milestone milestone{};
   uint64_t step = 0;  // with kMilestone, kStanding and kHeldUp; with kCheckpointing, the thread's id
+  // With kLoaded, `step` is 1 if the process's output goes into a pipeline.
 
   bool tells_of_failure() const { return kind == Kind::kVerdict || kind == Kind::kEvicted; }
 };

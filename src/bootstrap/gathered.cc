@@ -124,7 +124,8 @@ class Gathered final : public Bootstrap {
   }
 
   // The launcher's session must end at exit, even if this object is kept for a thread that is still inside a call.
-  void report(const Report& report, const Fd& /*attachment*/) override {
+  void report(const Report& report, const Fd& attachment) override {
+    if (report.kind == Kind::kInputsOfTask) report_to_own_launcher(report, &attachment);
     if (report.tells_of_failure()) has_heard_of_failure_ = true;
     if (report.kind != Kind::kFinalized) return;
     const std::lock_guard lock(ending_mutex_);

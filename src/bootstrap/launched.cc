@@ -254,10 +254,10 @@ Fd pidfd_if_wrapped(const Fd& control) {
   return open_this_process();
 }
 
-Fd report_to_own_launcher(const Report& report) try {
+Fd report_to_own_launcher(const Report& report, const Fd* attachment) try {
   Fd control = borrow(launcher_variable("HALYARD_LAUNCHER_FD"));
   if (std::getenv("OMPI_COMM_WORLD_SIZE") || std::getenv("MPI_LOCALNRANKS")) return {};  // a rank has run mpirun
-  return send_packet(control, bytes_of(report)) ? std::move(control) : Fd();
+  return send_packet(control, bytes_of(report), attachment) ? std::move(control) : Fd();
 } catch (const Error&) {
   return {};
 }

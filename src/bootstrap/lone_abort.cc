@@ -33,10 +33,11 @@ bool is_inside_mpi_abort() {
 
 void take_exit_inside_mpi_abort_for_abort() {
   static pid_t owner = 0;
-  if (!std::getenv("HALYARD_LAUNCHER_FD") || std::exchange(owner, getpid()) != 0) return;
+  if (std::exchange(owner, getpid()) != 0) return;
   on_exit(
       [](int status, void*) {
-        if (getpid() == owner && is_inside_mpi_abort()) abort_through_own_launcher(status);
+        if (getpid() == owner && std::getenv("HALYARD_LAUNCHER_FD") && is_inside_mpi_abort())
+          abort_through_own_launcher(status);
       },
       nullptr);
 }

@@ -39,7 +39,7 @@ std::shared_ptr<Allgather> pmix_session();
 Fd copy_pmi_socket();
 void abort_through_pmi(const Fd& socket, int exit_status);
 // For a job that was made of a communicator. Each returns nothing unless `halyard run` has started its MPI.
-Fd report_to_own_launcher(const Report& report);
+Fd report_to_own_launcher(const Report& report, const Fd* attachment = nullptr);
 bool abort_through_own_launcher(int exit_status);
 
 // Waits for poll's `events` on a launcher's socket. False if the deadline came first.

@@ -151,11 +151,12 @@ bool was_changed_since_the_start(const Input& input, const Launch& launch) {
   return error || is_of_earlier_start;
 }
 
-uint64_t outline_since_the_start(const std::filesystem::path& path) try {
+InputDates dates_of_input(const std::filesystem::path& path) try {
   const InputListing listing(path);
-  return listing.time_to_settle() == 0s && !listing.changed_after(library_loaded_at) ? listing.outline() : 0;
+  const bool is_steady = listing.time_to_settle() == 0s && !listing.changed_after(library_loaded_at);
+  return {is_steady ? listing.outline() : 0, listing.changed_at().time_since_epoch() / 1ns};
 } catch (const Error&) {
-  return 0;
+  return {};
 }
 
 DeclaredInputs::DeclaredInputs(const Settings& settings, const DeclaredInputs* outer) {

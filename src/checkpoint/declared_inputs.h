@@ -20,8 +20,11 @@ class Session;
 void read_inputs(Agreement& agreement, const Session& session, std::span<archive::Input> inputs);
 // Of the job. It does not throw.
 bool was_changed_since_the_start(const archive::Input& input, const Launch& launch);
-// As in InputListing, if that has been the same since this process began, and any change would alter it. Otherwise 0.
-uint64_t outline_since_the_start(const std::filesystem::path& path);
+struct InputDates {
+  uint64_t outline = 0;  // as in InputListing, if that has been the same since the start, and any change would alter it
+  int64_t changed_at = 0;
+};
+InputDates dates_of_input(const std::filesystem::path& path);
 
 class DeclaredInputs {
  public:

@@ -44,7 +44,9 @@ void note_for_launcher(archive::TaskInputs& news, const archive::Input& input, b
                        const Settings& settings) {
   const std::string whole = first_folder / input.path;
   if (!settings.task || std::ranges::count(settings.inputs, whole) != 0) return;
-  news.by_path[whole] = {input.bytes, input.sum, was_just_read ? outline_since_the_start(whole) : 0};
+  const InputDates dates = dates_of_input(whole);
+  news.by_path[whole] = {input.bytes, input.sum, was_just_read ? dates.outline : 0};
+  news.changed_at[whole] = dates.changed_at;
 }
 
 void tell_launcher_of_inputs(const archive::TaskInputs& news, const Session& session) {

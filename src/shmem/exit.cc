@@ -56,6 +56,7 @@ void leave_job(int status) {
   if (pe.initializations != 0 && status != 0) return;
   // The others may be waiting for this PE inside MPI.
   if (status != 0 && mpi_says("MPI_Initialized") && !mpi_says("MPI_Finalized")) return;
+  if (pe.initializations != 0) halyard_private_note_unfinalized_exit();
   const bool is_unfinalized = pe.initializations != 0 && !pe.finalizes_implicitly;
   halyard_status outcome = is_unfinalized ? exit_barrier(pe) : HALYARD_OK;
   if (outcome == HALYARD_TIMED_OUT) return;  // it is for the later PEs to fail, once they have done their work

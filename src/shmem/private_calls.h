@@ -15,6 +15,8 @@ HALYARD_API halyard_status halyard_private_break_world();
 HALYARD_API halyard_status halyard_private_exit_if_restarting();
 // Keeps the launcher from hearing that a rank has fallen silent, or lets it hear again.
 HALYARD_API halyard_status halyard_private_hold_back_failures(bool holds);
+// Tells the launcher that the coming halyard_finalize is not the program's, and so ends none of its checkpoint loops.
+HALYARD_API halyard_status halyard_private_note_unfinalized_exit();
 // As fflush(NULL), but it does not wait for a thread that is reading.
 HALYARD_API void halyard_private_flush_streams();
 // Starts one of the library's own threads, which takes none of the program's signals. The caller joins or detaches it.

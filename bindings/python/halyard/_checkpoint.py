@@ -231,9 +231,8 @@ class Checkpoint:
                 result, failure = work(first[0]), None
             except Error as error:
                 status[0], failure = error.status, error
-            except SystemExit as leaving:
-                if leaving.code:  # the work is unfinished, so the rank must not finalize
-                    _job.failing = True
+            except SystemExit:  # the work is unfinished, so the rank must not finalize
+                _job.failing = True
                 raise
             finally:  # the program may catch an exception of its own, and make further objects outside this loop
                 lib.halyard_checkpoint_leave_body(self._handle)

@@ -46,9 +46,7 @@ std::string_view what_and_cure(FileDoubt doubt) {
     case kUnwritten:
       return "could not be written to its end; make room on its disk";
     case kBehindFilter:
-      return "may lack lines of saved steps that a wrapper's filter had held back; put the filter after halyard run, "
-             "or "
-             "run it under stdbuf -oL";
+      return "may lack lines of saved steps that a wrapper's filter had held back; put the filter after halyard run";
     case kAppendedUnnoted:
       return "may have output from before the restart twice, since it is appended to; open it with halyard_file_open";
     case kFilledAnew:

@@ -30,7 +30,8 @@ struct InputWatch::State {
   void look_at(Watched& each, Findings& found) const try {
     const std::string& path = each.input.path;
     const archive::InputListing listing(path);
-    if (listing.stamp() == each.stamp) return;
+    // Python writes those as it imports, and they change the digest.
+    if (listing.stamp() == each.stamp || (listing.has_bytecode() && listing.writings() == each.writings)) return;
     const bool has_settled = listing.time_to_settle() == 0s;
     const archive::InputSum sum = listing.read_share(0, 1, [] {});
     const bool is_same = sum.digest == each.input.sum.digest;
@@ -41,7 +42,7 @@ struct InputWatch::State {
                       listing.changed_file(each.input.sum, sum).value_or(path).c_str());
     if (std::exchange(each.writings, listing.writings()) == listing.writings() || is_trusted) return;
     ++found.disturbances;
-    found.disturbance = fmt::format("the input {} was written to while the task ran", path);
+    found.disturbance = fmt::format("the input {} was written to, moved or linked while the task ran", path);
   } catch (const Error& error) {
     ++found.disturbances;
     found.disturbance = error.what();

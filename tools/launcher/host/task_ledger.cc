@@ -157,8 +157,8 @@ void TaskLedger::note_unchecked_inputs(const Record& record) {
         "first job on, with --input");
   if (const record::TaskSet tasks = marks.with_own_inputs.without(marks.checked).without(marks.changed); !tasks.empty())
     host_.output.say(fmt::format(
-        "note: the inputs that these done tasks had declared themselves have not been checked, since those or the "
-        "disks that had noted them are gone: {}",
+        "note: the inputs that these done tasks had declared themselves have not been checked, since those were "
+        "copies or are gone, or the disks that had noted them are: {}",
         tasks.text()));
 }
 

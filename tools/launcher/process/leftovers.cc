@@ -10,8 +10,8 @@
 
 namespace halyard::launcher {
 
-// A script's work is a row of short processes. So is a daemon's polling.
-bool Leftovers::is_working(pid_t pid, bool is_daemon, Duration since_last_look) {
+// A filter's work may be a row of short processes. So is a monitor's polling.
+bool Leftovers::is_working(pid_t pid, bool is_filter, Duration since_last_look) {
   Duration used{};
   bool is_runnable = false;
   for (const pid_t thread : threads_of(pid)) {
@@ -20,7 +20,7 @@ bool Leftovers::is_working(pid_t pid, bool is_daemon, Duration since_last_look) 
     used += times_of(thread).value_or(ThreadTimes{}).ran;
   }
   const auto [known, is_new] = times_used_.try_emplace(pid, used);
-  return (is_new && !is_daemon) || is_runnable ||
+  return (is_new && is_filter) || is_runnable ||
          (used - std::exchange(known->second, used)) * kLeastShareOfWork > since_last_look;
 }
 
@@ -37,8 +37,11 @@ std::vector<Leftovers::Sighting> Leftovers::sight(ProcessTree& tree, Time now) {
     all.push_back({.pid = pid,
                    .name = status->name,
                    .is_in_group = getpgid(pid) == family_.group,
+                   .is_daemon = is_daemon,
+                   .input = input,
+                   .output = pipe_of(pid, STDOUT_FILENO),
                    .is_filter = !is_daemon && filters_.contains(pid),
-                   .is_working = is_working(pid, is_daemon, passed),
+                   .is_working = is_working(pid, filters_.contains(pid), passed),
                    .has_unread_input = reads_pipe && unread_bytes_of(pid, STDIN_FILENO) > 0});
   }
   return all;
@@ -61,7 +64,10 @@ Leftovers::State Leftovers::await_filters(const std::vector<Sighting>& all, Time
   const Sighting* filter = nullptr;
   for (const Sighting& each : all) {
     if (each.is_filter && (!filter || each.has_unread_input)) filter = &each;
-    if (each.is_filter || !each.is_in_group) continue;
+    const auto is_fed = [&](const Sighting& other) {
+      return other.is_filter && each.output != 0 && other.input == each.output;
+    };
+    if (each.is_filter || each.is_daemon || !(each.is_in_group || std::ranges::any_of(all, is_fed))) continue;
     kill(each.pid, SIGKILL);
     name_ = each.name;
   }

@@ -24,7 +24,7 @@ class Leftovers {
   enum class State : uint8_t { kAwaited, kOver, kUnfinished };
 
   // With `awaits_daemons`, those in other sessions count too, since one may be the rank's program. They are never
-  // killed, and nor is any that has left the rank's group.
+  // killed, and nor is any that has left the rank's group, unless it keeps a filter's input from ending.
   Leftovers(const Family& family, const Terms& terms, bool awaits_daemons, Time now)
       : family_(family),
         terms_(terms),
@@ -45,13 +45,16 @@ class Leftovers {
     pid_t pid = 0;
     std::string name;
     bool is_in_group = false;
+    bool is_daemon = false;
+    ino_t input = 0;  // the pipes, if they are such
+    ino_t output = 0;
     bool is_filter = false;
     bool is_working = false;
     bool has_unread_input = false;
   };
 
   std::vector<Sighting> sight(ProcessTree& tree, Time now);
-  bool is_working(pid_t pid, bool is_daemon, Duration since_last_look);
+  bool is_working(pid_t pid, bool is_filter, Duration since_last_look);
   State await_filters(const std::vector<Sighting>& all, Time now);
 
   const Family family_;

@@ -21,16 +21,21 @@ uint64_t bytes_read_by(pid_t pid) {
   return counts.starts_with(kFirstField) ? std::strtoull(counts.c_str() + kFirstField.size(), nullptr, 10) : 0;
 }
 
-// A shell's own `read` and `echo` have no buffer. stdbuf works through the environment.
+// A shell's own `read` and `echo` have no buffer. stdbuf works through the environment, and only on those that print
+// each line through the C library as it comes. mawk holds back its input, whatever its program flushes.
 bool passes_each_line_on(pid_t pid, const std::string& name) {
   using namespace std::string_view_literals;
   constexpr std::array kUnbuffered{"tee"sv, "cat"sv, "sh"sv, "dash"sv, "bash"sv, "zsh"sv};
-  constexpr std::array kOptions{"--line-buffered"sv, "--unbuffered"sv, "fflush("sv, "flush=True"sv};
+  constexpr std::array kHeedingStdbuf{"grep"sv, "sed"sv, "cut"sv, "tr"sv, "nl"sv, "gawk"sv};
+  if (std::ranges::count(kUnbuffered, name) > 0) return true;
+  const std::string program = name_of_executable(pid);
   const std::string words = read_proc_file(pid, "cmdline");
   const auto has = [&](std::string_view option) { return words.find(option) != std::string::npos; };
-  if (std::ranges::count(kUnbuffered, name) > 0 || std::ranges::any_of(kOptions, has)) return true;
-  if ((name == "sed" || name.starts_with("python")) && has("\0-u\0"sv)) return true;
-  return has_variable(pid, "_STDBUF_O=L") || has_variable(pid, "_STDBUF_O=0");
+  if (program.starts_with("python")) return has("\0-u\0"sv) || has_variable(pid, "PYTHONUNBUFFERED=1");
+  if (program == "grep" && has("\0--line-buffered\0"sv)) return true;
+  if (program == "sed" && (has("\0-u\0"sv) || has("\0--unbuffered\0"sv))) return true;
+  return std::ranges::count(kHeedingStdbuf, program) > 0 &&
+         (has_variable(pid, "_STDBUF_O=L") || has_variable(pid, "_STDBUF_O=0"));
 }
 
 }  // namespace

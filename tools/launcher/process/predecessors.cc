@@ -12,10 +12,10 @@
 namespace halyard::launcher {
 
 // One that has called exec loads the library again.
-void Predecessors::on_loaded(pid_t pid, Fd pidfd) {
+void Predecessors::on_loaded(pid_t pid, Fd pidfd, bool is_in_a_pipeline) {
   judge_the_ended();
   forget(pid);
-  if (pidfd && programs_.size() < kMostPredecessors) programs_.push_back({pid, std::move(pidfd)});
+  if (pidfd && programs_.size() < kMostPredecessors) programs_.push_back({pid, std::move(pidfd), is_in_a_pipeline});
 }
 
 void Predecessors::on_entering_init(pid_t pid) {
@@ -42,8 +42,7 @@ bool Predecessors::was_any_killed_before(pid_t member) {
 
 std::optional<Predecessors::Failure> Predecessors::failure() {
   judge_the_ended();
-  if (was_any_killed_) return Failure{};
-  if (error_in_job_) return Failure{error_in_job_};
+  if (failure_) return failure_;
   if (latest_status_ != 0 && !has_any_entered_init_) return Failure{latest_status_};
   return std::nullopt;
 }
@@ -66,9 +65,13 @@ void Predecessors::judge_the_ended() {
 void Predecessors::judge(const Program& program) {
   const int by_its_word = program.exit_status ? W_EXITCODE(*program.exit_status, 0) : SIGKILL;
   const int status = wait_status_of(program.pidfd).value_or(by_its_word);
-  was_any_killed_ |= WIFSIGNALED(status) && WTERMSIG(status) != SIGPIPE;
+  const bool was_killed = WIFSIGNALED(status) && WTERMSIG(status) != SIGPIPE;
+  const bool is_ranks_own = program.has_entered_init || program.is_in_a_pipeline;
+  const bool may_be_meant = has_any_entered_init_ && !is_ranks_own && WTERMSIG(status) == SIGTERM;
+  was_any_killed_ |= was_killed;
   latest_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
-  if (latest_status_ != 0 && program.has_entered_init && !error_in_job_) error_in_job_ = latest_status_;
+  if (!failure_ && was_killed && !may_be_meant) failure_ = Failure{};
+  if (!failure_ && latest_status_ != 0 && is_ranks_own) failure_ = Failure{latest_status_};
 }
 
 }  // namespace halyard::launcher

@@ -18,7 +18,7 @@ class Predecessors {
     std::optional<int> exit_status;  // empty if it was killed
   };
 
-  void on_loaded(pid_t pid, Fd pidfd);
+  void on_loaded(pid_t pid, Fd pidfd, bool is_in_a_pipeline);
   void on_entering_init(pid_t pid);
   void on_exiting(pid_t pid, int exit_status);
   void forget(pid_t pid);
@@ -26,7 +26,8 @@ class Predecessors {
   bool was_any_killed_before(pid_t member);
 
   // For a script that has exited with 0. A program that never came to halyard_init may be a mere tool, whose status is
-  // the script's affair, unless it was the last and no other came there either.
+  // the script's affair, and so is its end by `timeout` once the rank's own program has come there. But such a status
+  // counts if a pipeline has dropped it, or if it is the last of a script in which no program came there.
   std::optional<Failure> failure();
   bool is_any_left_running();
 
@@ -34,6 +35,7 @@ class Predecessors {
   struct Program {
     pid_t pid;
     Fd pidfd;
+    bool is_in_a_pipeline = false;
     bool has_entered_init = false;
     std::optional<int> exit_status{};  // by its own word
   };
@@ -44,7 +46,7 @@ class Predecessors {
   std::vector<Program> programs_;
   bool was_any_killed_ = false;
   bool has_any_entered_init_ = false;
-  std::optional<int> error_in_job_;  // of one that had entered halyard_init
+  std::optional<Failure> failure_;  // the first that counts, whatever follows
   int latest_status_ = 0;
 };
 

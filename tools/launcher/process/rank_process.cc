@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <map>
@@ -13,6 +14,7 @@
 #include "bootstrap/sources.h"
 #include "launcher/core/descriptors.h"
 #include "launcher/process/exit_status.h"
+#include "launcher/process/streams_of_process.h"
 #include "launcher/process/thresholds.h"
 #include "path/sockets.h"
 
@@ -67,7 +69,7 @@ void RankProcess::read_reports() {
       attachment = received_process(std::move(attachment), sender);
     if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
     if (report.kind == Report::Kind::kLoaded && stage_ == Stage::kOutside)
-      predecessors_.on_loaded(sender, kept_copy(attachment));
+      predecessors_.on_loaded(sender, kept_copy(attachment), report.step != 0);
     note(report, sender);
     listener_.on_report(*this, report, std::move(attachment), now());
   }
@@ -109,9 +111,11 @@ void RankProcess::note(const Report& report, pid_t sender) {
     case Report::Kind::kEnteringInit:
       return predecessors_.on_entering_init(sender);
     case Report::Kind::kAbort:
-      if (report.exit_status != 0) return;
-      quitter_ = sender;
-      return predecessors_.forget(sender);
+      if (report.exit_status == 0) note_quitter(sender);
+      return;
+    case Report::Kind::kExitingUnfinalized:
+      has_deserted_a_loop_ |= open_loops_ > 0;
+      return;
     case Report::Kind::kLoopBegun:
       ++open_loops_;
       return;
@@ -276,6 +280,22 @@ void RankProcess::finish() {
   kill_leftovers(wait_status_.value());
   const ExitHandler on_exit = on_exit_;  // a copy, since it may destroy this object
   on_exit(*this, wait_status_.value());
+}
+
+void RankProcess::note_quitter(pid_t pid) {
+  quitter_ = pid;
+  predecessors_.forget(pid);
+}
+
+// MPI does not say which process has called, and that one never exits by itself.
+void RankProcess::note_mpi_abort_with_0() {
+  if (uses_mpi_library(pid_)) return;
+  tree_.forget();
+  const std::vector<pid_t>& all = tree_.processes_of(family_);
+  const auto caller = std::ranges::find_if(all, uses_mpi_library);
+  if (caller == all.end()) return;
+  note_quitter(*caller);
+  is_aborter_inside_mpi_ = true;
 }
 
 void RankProcess::kill_aborter_at(Time deadline) {

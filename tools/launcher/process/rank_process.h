@@ -101,6 +101,7 @@ class RankProcess {
   void check_for_core_dump();
   int core_signal() const { return core_signal_; }  // 0 if it has not been seen to
   Duration dumping_for() const { return core_signal_ == 0 ? 0s : now() - dump_seen_at_; }
+  bool has_ended() const { return wait_status_.has_value(); }  // though what it has left may be awaited
   // The child has been reaped.
   void exited(int wait_status);
 
@@ -136,6 +137,8 @@ class RankProcess {
   bool has_deserted_a_loop() const { return has_deserted_a_loop_; }
   bool has_aborted_with_0() const { return quitter_ != 0; }
   bool is_aborter_running() const;  // that one
+  void note_mpi_abort_with_0();
+  bool is_aborter_inside_mpi() const { return is_aborter_inside_mpi_; }
   // It kills only that one, whose death is then no failure.
   void kill_aborter_at(Time deadline);
   bool is_wrapped() const { return (quitter_ != 0 ? quitter_ : member_pid_) != pid_; }
@@ -157,6 +160,7 @@ class RankProcess {
 
   void read_reports();
   void note(const Report& report, pid_t sender);
+  void note_quitter(pid_t pid);
   void note_start(pid_t member);
   void conclude(const WrappedMember& member, bool had_finalized);
   void conclude_wrapped_member();
@@ -218,6 +222,7 @@ class RankProcess {
   pid_t finalized_pid_ = 0;
   pid_t quitter_ = 0;  // the process that has aborted with 0
   uint64_t open_loops_ = 0;
+  bool is_aborter_inside_mpi_ = false;
   bool was_aborter_killed_ = false;
   bool has_deserted_a_loop_ = false;
   bool has_outlived_program_ = false;

@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "base/handles.h"
@@ -30,6 +31,18 @@ size_t unread_bytes_of(pid_t pid, int descriptor) {
   int bytes = 0;
   if (pipe) ioctl(pipe.get(), FIONREAD, &bytes);
   return bytes;
+}
+
+bool uses_mpi_library(pid_t pid) {
+  std::ifstream mappings(fmt::format("/proc/{}/maps", pid));
+  for (std::string line; std::getline(mappings, line);)
+    if (line.find("/libmpi") != std::string::npos) return true;
+  return false;
+}
+
+std::string name_of_executable(pid_t pid) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).filename();
 }
 
 bool has_variable(pid_t pid, std::string_view variable) {

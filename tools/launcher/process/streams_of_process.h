@@ -1,9 +1,10 @@
-// What /proc shows of the pipes and the environment of another process.
+// What /proc shows of the pipes, the environment and the libraries of another process.
 #pragma once
 
 #include <sys/types.h>
 
 #include <cstddef>
+#include <string>
 #include <string_view>
 
 namespace halyard::launcher {
@@ -14,5 +15,8 @@ ino_t pipe_of(pid_t pid, int descriptor);
 size_t unread_bytes_of(pid_t pid, int descriptor);
 // `variable` is NAME=VALUE, as it was when the process began.
 bool has_variable(pid_t pid, std::string_view variable);
+bool uses_mpi_library(pid_t pid);
+// The last name of its program's file, with every link resolved.
+std::string name_of_executable(pid_t pid);
 
 }  // namespace halyard::launcher

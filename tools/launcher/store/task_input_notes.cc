@@ -23,8 +23,9 @@ std::string within_working_directory(const std::string& path) {
 // Many tasks may have declared the same one.
 class PresentInputs {
  public:
-  // Nothing if it cannot be read, as when it was staged on a scratch disk.
+  // Nothing if it cannot be read, or was only the task's copy.
   std::optional<archive::TaskInput> find(const std::string& path, const archive::TaskInput& noted) try {
+    if (noted.bytes == archive::TaskInput::kStaged) return std::nullopt;
     if (const auto known = read_.find(path); known != read_.end()) return known->second;
     const archive::InputListing listing(path);
     if (noted.outline != 0 && listing.outline() == noted.outline) return noted;

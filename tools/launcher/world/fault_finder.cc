@@ -80,6 +80,9 @@ void FaultFinder::on_report(RankProcess& process, const Report& report) {
     case Report::Kind::kUnwatched:
       unwatched_.insert(process.rank());
       return process.time_stops_until_joined(host_.settings.failure_timeout);
+    case Report::Kind::kWatchedAgain:
+      unwatched_.erase(process.rank());
+      return;
     case Report::Kind::kRejoining:
       return judge(blame(Cause::Kind::kConsequence, process, {"called halyard_rejoin"}), false);
     case Report::Kind::kWrongLevels:  // at once, since another member may exit before it does
@@ -296,8 +299,10 @@ void FaultFinder::on_bad_exit(RankProcess& process, int wait_status, PmiServer::
               {account.words + ", after a mistake with a checkpoint that a restart could hide", account.exit_status}));
   // A restart would only repeat work that was finished, and end in the same way.
   const std::optional<RankProcess::MemberFailure>& hidden = process.member_failure();
-  const bool is_fatal = (hidden ? hidden->is_final() : process.member_has_finalized() && !was_killed) &&
-                        pmi != PmiServer::Use::kUnfinished;
+  // A PE that has called shmem_finalize, and then exec, never comes to halyard_finalize.
+  const bool has_finalized = process.member_has_finalized() || unwatched_.contains(process.rank());
+  const bool is_fatal =
+      (hidden ? hidden->is_final() : has_finalized && !was_killed) && pmi != PmiServer::Use::kUnfinished;
   judge(blame(is_fatal ? Cause::Kind::kFatal : Cause::Kind::kExit, process, account), was_killed && !process.killed());
 }
 
@@ -365,6 +370,7 @@ void FaultFinder::on_abort(Rank rank, int exit_status) {
 }
 
 void FaultFinder::on_mpi_abort(Rank rank, int exit_status) {
+  if (RankProcess* caller = ranks_.find(rank); caller && exit_status == 0) caller->note_mpi_abort_with_0();
   if (!start_.can_restart) return on_abort(rank, exit_status);
   if (mpi_aborter_ != kNoRank) return;
   mpi_aborter_ = rank;

@@ -53,7 +53,7 @@ bool OutputRounds::has_passed_filters() {
           fmt::format(
               "warning: after a restart the job would end with status {}, since '{}' may hold back the output of rank "
               "{}; "
-              "put that filter after halyard run, or run it under stdbuf -oL, or set HALYARD_IGNORE_FILES=/dev/stdout",
+              "put that filter after halyard run, or set HALYARD_IGNORE_FILES=/dev/stdout",
               kFileInDoubtStatus, *holder, rank));
   }
   note_what_is_written();

@@ -284,7 +284,9 @@ void WorldPart::count_time(Time counted_until) {
   }
   run_->time_limit.set(std::min(left, kTaskTimeCheck), [this, counted_until] {
     const Time present = now();
-    run_->time_run += std::min(present - counted_until, 2 * kTaskTimeCheck);
+    // The wait for what its ranks have left has limits of its own.
+    if (ranks_.is_starting() || ranks_.count(&RankProcess::has_ended) < ranks_.processes().size())
+      run_->time_run += std::min(present - counted_until, 2 * kTaskTimeCheck);
     count_time(present);
   });
 }
@@ -326,7 +328,10 @@ Cause WorldPart::blame_inputs() const {
 void WorldPart::add_inputs(const Fd& file) {
   has_own_inputs_ = true;
   if (const auto more = file ? archive::TaskInputs::decode(archive::read_whole(file)) : std::nullopt)
-    inputs_.by_path.insert(more->by_path.begin(), more->by_path.end());
+    for (const auto& [path, input] : more->by_path) {
+      const bool is_staged = more->changed_at.contains(path) && more->changed_at.at(path) >= made_at_;
+      inputs_.by_path.emplace(path, is_staged ? archive::TaskInput{archive::TaskInput::kStaged} : input);
+    }
 }
 
 store::TaskInputNote WorldPart::take_inputs() {
@@ -365,7 +370,8 @@ void WorldPart::settle_abort_with_0(const record::World& world) {
 Time WorldPart::end_after_abort_with_0(RankProcess& process, Time usual) {
   if (!run_->fault_finder.facts_of(process).must_finish_after_abort()) return usual;
   if (!process.is_aborter_running()) return kNever;
-  const Time end = run_->times.closed_at() + std::max(host_.settings.grace, kAfterAbort);
+  const Duration grace = process.is_aborter_inside_mpi() ? 0s : host_.settings.grace;
+  const Time end = run_->times.closed_at() + std::max(grace, kAfterAbort);
   if (!process.is_wrapped() || !ranks_.is_in_mpi(process.rank())) return end;
   process.kill_aborter_at(end);
   return kNever;

@@ -144,6 +144,7 @@ class WorldPart final : LocalRanks::Listener {
   std::optional<Notice> notice_;
   std::string doubt_;
   archive::TaskInputs inputs_;
+  const int64_t made_at_ = archive::TaskInputs::time_of_files();
   bool has_own_inputs_ = false;
   record::RecutFacts recut_;
   bool is_reshaped_ = false;  // since the latest start here, so that no process can serve again
