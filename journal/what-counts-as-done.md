@@ -32,7 +32,7 @@ So the record *closes* the incarnation for it, as for a failure, and ends it onl
 A script counts if its program called the abort or exited with 0, since any PE may be the one that stores the result. It costs one more entry of the record. A host that is lost in between now fails the job, where it used to succeed.
 
 A caller that has MPI open may wait in `MPI_Finalize` for the ranks that were killed, as mpi4py does at every exit. It is killed after its grace, and has not failed.
-`MPI_Abort` is left as `mpirun` has it: the program never exits by itself, so its script cannot go on.
+A caller of `MPI_Abort` never exits by itself. The launcher finds it by its MPI library, kills it alone, and lets its script's status decide. That fails a script which only passes the 137 on, but nothing tells that one from `./solve && store`.
 
 ## An exit inside a loop
 
@@ -50,11 +50,11 @@ A handler that leaves the loop properly and finalizes looks just like a run that
 The record and the list carry only sets of task numbers, which are a few ranges: those in doubt, and those that have such files. So any one disk gives status 65, and can say which tasks nobody has checked. A later job reads an input again only if its names, sizes, inodes or times differ.
 A changed one refuses the job. Redoing the task unasked would overwrite a result that the user may want. One that has gone gets a note, since a staged copy is meant to go.
 
-The survey's own `--input` is listed again as each task ends, on a thread, and is read only if that listing has changed. Other contents end the job. The same contents with a new time of writing restart the tasks that ran meanwhile, since they may have met something else.
+The survey's own `--input` is listed again as each task ends, on a thread, and is read only if that listing has changed. Other contents end the job. The same contents with a new date restart the tasks that ran meanwhile, since they may have met something else.
 
 ## A filter in the wrapper
 
-A save cannot flush another process's buffer, and byte counts cannot tell a `grep` that holds lines from one that has dropped them. So a filter is trusted only by what it is: `tee`, `cat`, a shell, or anything with an option or `stdbuf` for whole lines. A save waits until those are idle.
+A save cannot flush another process's buffer, and byte counts cannot tell a `grep` that holds lines from one that has dropped them. So a filter is trusted only by what it is: `tee`, `cat`, a shell, or one of a few known programs with an option or `stdbuf` for whole lines. A save waits until those are idle.
 Any other that has been given output since `halyard_init` puts the standard output in doubt, as `popen` does. Doubting every pipe was simpler, and would have failed each resumed `./solve | tee log`.
 
 ## Two surveys at one rendezvous

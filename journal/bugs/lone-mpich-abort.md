@@ -12,4 +12,6 @@
 
 **Cost.** One walk of the stack as such a rank exits.
 
-**What is left.** An abort before `halyard_init`, or in an MPICH that is linked statically and exports no names, still counts as a crash. `known_bug.early_lone_abort` shows the first.
+**Second fix.** A lone rank installs that handler as it loads the library, so an abort before `halyard_init` counts too. Its expected failure is now a case of `launch.AbortsBesideMpi`.
+
+**What is left.** An abort in an MPICH that is linked statically and exports no names, or in a program that has not loaded the library, still counts as a crash.

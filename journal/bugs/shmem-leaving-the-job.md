@@ -14,7 +14,8 @@
 **That fix hung a job** whose PE stayed stopped after `shmem_finalize`, as a model tester of it found with `pe-stopped-after-shmem-finalize-hangs-the-job`. The PE now tells its launcher to time its stops.
 
 **An `exec` of another OpenSHMEM program** is refused, since the launcher's socket closes. Keeping it open was tried, and the second program ran. But `exec` cannot be told from a child's, so every command that a PE starts would then speak for its rank.
-So the refusal stays, and the manual gives a script in its place. An error of the program that a PE has become restarts the job, which costs only time: to its launcher the PE may yet initialize again.
-Both are **open,** in `known_bug.shmem.ExecOfASecondProgram` and `.ErrorAfterExec`.
+So the refusal stays, and the manual gives a script in its place. It is **open,** in `known_bug.shmem.ExecOfASecondProgram`.
+
+**An error of the program that a PE has become** used to restart the finished work. A PE now also reports that it initializes again, so its launcher knows when it has finalized, and such an error is final. `shmem.ErrorAfterExec` was an expected failure.
 
 **Cost.** Programs whose PEs exit apart now fail, as the manual said that they would.

@@ -44,3 +44,20 @@ Each script is [a test](../../tests/open/README.md), `fixed_bug.NAME`.
 |---|---|---|---|
 | [`new-first-host-omits-the-note-on-inputs`](../../tests/open/endings/new-first-host-omits-the-note-on-inputs.py) | A survey with no declared input is submitted again after an edit, and host 0 is another machine. It skips every task and ends with 0, without the note that the README promises. 4 of 4 runs. The note is new. | Only the first host speaks, and only of its own disk (tools/launcher/host/task_ledger.cc:91). Confirmed by the control. | The record has the tasks that were done with no declared input. |
 | [`trace-follows-another-users-link`](../../tests/open/endings/trace-follows-another-users-link.py) | In a folder that both may write, another user makes links with the names of `HALYARD_TRACE` and `--event-log`. The job writes through both, and ruins its owner's two checkpoints. A shell's `>` would do the same, and `fs.protected_symlinks` guards sticky folders, but the page has no exception. 4 of 4 runs. 0.2.0 too. | tools/launcher/process/event_log.cc:30 and `write_trace` use a plain `open`, and not `Folder`. Confirmed by the control. | Both are opened by `open_by_own_links`. |
+
+## At the edges of those fixes
+
+A model found these, testing the fixes above. The first four were caused by them.
+
+| Test | How it shows | Cause | Fix |
+|---|---|---|---|
+| [`handled-error-of-halyard-tool-fails-the-rank`](../../tests/open/endings/handled-error-of-halyard-tool-fails-the-rank.sh) | `halyard checkpoint list dir \|\| echo fresh` failed its rank, and so did a `timeout` on a plotting script. | Whatever had loaded the library was taken for the rank's program. | The command reports nothing, and a `SIGTERM` after the rank's job is excused. |
+| [`staged-input-refuses-a-resumed-survey`](../../tests/open/endings/staged-input-refuses-a-resumed-survey.sh) | Tasks that copy their shots to one scratch file could never be resumed. | That file was compared with each task's note. | An input that was changed after its task had begun is noted as a copy. The later job says that it has not checked it. |
+| [`finished-task-times-out-for-its-monitor`](../../tests/open/endings/finished-task-times-out-for-its-monitor.sh) | `timeout 100 vmstat 1 \| tee log &` held a finished task for 10 s, and past its `--task-timeout`. | `timeout` has its own group, so it was spared, and `tee` was awaited. Each new process counted as work. | A process that feeds a filter is killed in any group of the session. The wait is no part of the task's time. |
+| [`pycache-in-an-input-ends-the-survey`](../../tests/open/endings/pycache-in-an-input-ends-the-survey.sh) | `--input code` ended the survey at its first import. | Python writes `__pycache__` there. | The watch leaves those files out. The digest still has them, so that stored ones hold, and a later job can be refused for them as before. |
+| [`python-exit-0-in-a-loop-counts-as-done`](../../tests/open/endings/python-exit-0-in-a-loop-counts-as-done.sh) | `sys.exit(0)` in a handler of `SIGTERM` made half a task done. | The package finalized on the program's behalf. | It does not once `SystemExit` has left the loop. OpenSHMEM tells the launcher when it does. |
+| [`second-programs-early-failure-is-hidden`](../../tests/open/endings/second-programs-early-failure-is-hidden.sh) | In `./prepare; ./solve \| tee log`, an error before `halyard_init` was hidden. | Only the last program of a script with no job counted. | So does any whose output goes into a pipeline. `./prepare; ./solve; true` still looks just like a test that the script has handled. |
+| [`stdbuf-does-not-make-a-filter-safe`](../../tests/open/endings/stdbuf-does-not-make-a-filter-safe.sh) | Lines were lost behind `stdbuf -oL python3 stamp.py`, as the warning had advised. | Any process under `stdbuf` was trusted. | Only six programs that heed it are. |
+| [`mpi-abort-0-task-is-done-with-its-script-killed`](../../tests/open/endings/mpi-abort-0-task-is-done-with-its-script-killed.sh) | After `MPI_Abort` with 0, a task was done though its script had been killed. | The launcher did not know which process had called. | It kills only the one that has MPI's library. |
+| [`communicators-task-input-is-not-checked`](../../tests/open/endings/communicators-task-input-is-not-checked.sh) | A task that was made of a communicator told nobody of its inputs. | Such a job sends no reports. | It sends that one over the socket that it has inherited. |
+| [`input-moved-aside-and-back-goes-unnoticed`](../../tests/open/endings/input-moved-aside-and-back-goes-unnoticed.sh) | A task read another model, which `mv` had put in the place of its `--input` for a while. | A rename leaves the time of writing alone. | The time of change counts too. So a new hard link restarts the task, unless `HALYARD_TRUST_INPUTS` is on. |

@@ -87,10 +87,6 @@ halyard_known_bug(mixed_runs SHOWS "two runs have joined" COMMAND python3 -B ${C
                   TRIGGER MixedRuns CONTROL MixedRuns.control)
 halyard_known_bug(two_traps SHOWS "the wrapper's trap did not run"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER TwoTraps CONTROL TwoTraps.control)
-if(mpich_VERSION VERSION_LESS 5)
-  halyard_known_bug(early_lone_abort SHOWS "the abort counted as a crash"
-                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER EarlyLoneAbort CONTROL EarlyLoneAbort.control)
-endif()
 halyard_known_bug(long_line SHOWS "the line was split"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
                   TRIGGER LongLine CONTROL Controls.test_a_line_of_4_mib_is_forwarded_whole)

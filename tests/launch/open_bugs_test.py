@@ -65,19 +65,6 @@ class TwoTraps(Cases):
         self.test_a_bash_wrapper_gets_sigusr1(":")
 
 
-class EarlyLoneAbort(Cases):
-    def assert_ends_the_job(self, program: str, *arguments: object) -> None:
-        job = self.run_job(1, "env", "UCX_TLS=sm,self", PROGRAMS / program, *arguments, options=RESTARTS)
-        self.assertEqual(job.wait(), 42, job)
-        self.assertNotIn("restarting", job.err, "the abort counted as a crash")
-
-    def test_before_halyard_init(self) -> None:
-        self.assert_ends_the_job("launch_with_mpich", "abort")
-
-    def control(self) -> None:
-        self.assert_ends_the_job("launch_aborter_mpich", self.stop_file, 42)
-
-
 class Controls(Cases):
     def test_a_line_of_4_mib_is_forwarded_whole(self) -> None:
         self.print_line(4)

@@ -310,6 +310,11 @@ class AbortsBesideMpi(EndingsTest):
         for mpi in "ompi-c", "mpich":
             self.aborts(1, f"launch_aborter_{mpi}")
 
+    def test_even_before_halyard_init(self) -> None:
+        job = self.run_job(1, "env", "UCX_TLS=sm,self", PROGRAMS / "launch_with_mpich", "abort", options=RESTARTS)
+        self.assertEqual(job.wait(), 42, job)
+        self.assertNotIn("restarting", job.err, "the abort counted as a crash")
+
     def test_with_a_status_whose_low_byte_is_zero(self) -> None:
         for mpi in "ompi-c", "mpich":
             self.expect(self.run_job(1, PROGRAMS / f"launch_aborter_{mpi}", self.folder / mpi, 256), 1)

@@ -88,11 +88,9 @@ if(NOT HALYARD_SANITIZE)
                     TRIGGER HALYARD_SHARE_VARIABLES=off ${limits} pointer CONTROL ${limits} pointer)
   halyard_known_bug(shmem.ExecOfASecondProgram SHOWS "shmem_init: launch failed" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 1 --
                     TRIGGER $<TARGET_FILE:shmem_limits> exec-itself CONTROL sh -c "\"$0\" && \"$0\"" $<TARGET_FILE:shmem_limits>)
-  halyard_known_bug(shmem.ErrorAfterExec SHOWS "the finished work ran again" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/limits_test.py
-                    TRIGGER ErrorAfterExec CONTROL ErrorAfterExec.control)
   halyard_job_test(shmem.limits.control RANKS 2 COMMAND $<TARGET_FILE:shmem_limits> pointer)
   halyard_job_test(shmem.SyncsBesideACall RANKS 2 ENV HALYARD_ARENA_SIZE=1GiB COMMAND $<TARGET_FILE:shmem_limits> held-syncs)
   set_tests_properties(shmem.SyncsBesideACall PROPERTIES LABELS unsanitized)
-  halyard_python_tests(shmem limits_test.py Room Statics Leaving VainWaits)
+  halyard_python_tests(shmem limits_test.py Room Statics Leaving ErrorAfterExec VainWaits)
   set_tests_properties(shmem.Room shmem.Statics shmem.Leaving shmem.VainWaits PROPERTIES LABELS unsanitized)
 endif()

@@ -47,14 +47,12 @@ class Leaving(Case):
 
 
 class ErrorAfterExec(Case):
-    """An open bug."""
-
     def test_restarts_no_finished_work(self, how: str = "exec-error") -> None:
         job = Job(2, "limits", how, options=["--restarts", 1])
         self.ends(job, 3)
         self.assertNotIn(RESTARTED, job.output, "the finished work ran again")
 
-    def control(self) -> None:
+    def test_nor_does_one_with_no_exec(self) -> None:
         self.test_restarts_no_finished_work("error")
 
 
