@@ -2,8 +2,8 @@
 import signal
 import unittest
 
-from endings_test import RESTARTS, EndingsTest
-from launching import HALYARD, MEMBER, PROGRAMS, LaunchTest
+from endings_test import EndingsTest
+from launching import HALYARD, MEMBER, LaunchTest
 from wrappers_test import FINISHER
 
 
