@@ -18,7 +18,8 @@ members may agree on any new call with any data. Nor can the places that the cal
 An exchange that a member skips shifts that object's exchanges in the same way. [One that it refuses](refused-exchange.md) is caught, unless its cells stay the same.
 
 **The shift no longer outlives its incarnation.** That last error was not enough: a restart began its calls afresh, from a checkpoint that held the shifted results, and the job ended with 0.
-Each save now compares how many collective calls its members have made on its group, and fails if they differ. That costs two words in a round that the save had already. `checkpoint.SkippedCall` got a wrong sum with status 0 before.
+Each save now compares how many collective calls its members have made on its group since their first step call, and fails if they differ. That costs two words in a round that the save had already. `checkpoint.SkippedCall` got a wrong sum with status 0 before.
+The count first began with the group, and so failed a right program whose root broadcasts before its step call, and the others after theirs: `step-beside-a-broadcast-is-out-of-step`, by a model tester.
 A group that several threads call is not compared, since those keep no step with the loop.
 
 **Open.** Exchanges are not counted, since a member may rightly begin one on either side of its step call. Nor are the calls of other groups. `known_bug.checkpoint.SkippedCallOfAnotherGroup` shows the latter.

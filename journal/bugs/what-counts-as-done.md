@@ -60,4 +60,13 @@ A model found these, testing the fixes above. The first four were caused by them
 | [`stdbuf-does-not-make-a-filter-safe`](../../tests/open/endings/stdbuf-does-not-make-a-filter-safe.sh) | Lines were lost behind `stdbuf -oL python3 stamp.py`, as the warning had advised. | Any process under `stdbuf` was trusted. | Only six programs that heed it are. |
 | [`mpi-abort-0-task-is-done-with-its-script-killed`](../../tests/open/endings/mpi-abort-0-task-is-done-with-its-script-killed.sh) | After `MPI_Abort` with 0, a task was done though its script had been killed. | The launcher did not know which process had called. | It kills only the one that has MPI's library. |
 | [`communicators-task-input-is-not-checked`](../../tests/open/endings/communicators-task-input-is-not-checked.sh) | A task that was made of a communicator told nobody of its inputs. | Such a job sends no reports. | It sends that one over the socket that it has inherited. |
-| [`input-moved-aside-and-back-goes-unnoticed`](../../tests/open/endings/input-moved-aside-and-back-goes-unnoticed.sh) | A task read another model, which `mv` had put in the place of its `--input` for a while. | A rename leaves the time of writing alone. | The time of change counts too. So a new hard link restarts the task, unless `HALYARD_TRUST_INPUTS` is on. |
+| [`input-moved-aside-and-back-goes-unnoticed`](../../tests/open/endings/input-moved-aside-and-back-goes-unnoticed.sh) | A task read another model, which `mv` had put in the place of its `--input` for a while. | A rename leaves the time of writing alone. | The time of change counts too, if its folder has changed and its number of links has not. A task that links the input and removes the link, and writes in its folder, needs `HALYARD_TRUST_INPUTS`. |
+
+Another model found that these right programs failed by those fixes.
+
+| Test | How it shows | Cause | Fix |
+|---|---|---|---|
+| [`handled-error-in-a-substitution-fails-the-rank`](../../tests/open/endings/handled-error-in-a-substitution-fails-the-rank.sh) | `x=$(./solve --ask) \|\| x=0` failed its rank. | Its output is a pipe too. | One that the waiting parent reads is no pipeline. |
+| [`handled-error-makes-mpi-deserted`](../../tests/open/endings/handled-error-makes-mpi-deserted.sh) | A handled error failed the rank once a later plain MPI program ran. | A status that the script's next job would have excused was taken as final. | Only a final one counts there. |
+| [`hard-link-to-an-input-fails-every-task`](../../tests/open/endings/hard-link-to-an-input-fails-every-task.sh) | Tasks that link their `--input` were all given up. | A link changes the time of change. | As in the row on a moved input. |
+| [`killed-python-monitor-fails-the-script`](../../tests/open/endings/killed-python-monitor-fails-the-script.sh) | A killed `python3 -W ignore monitor.py` failed the next Python program. | Both were known as `ignore`. | The values of Python's options are skipped. |

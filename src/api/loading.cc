@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 
@@ -46,10 +47,23 @@ void report_unloading(int status, void* /*nothing*/) {
 // A script may well ask it something, and go by its status.
 bool is_our_own_command(std::string_view name) { return name.substr(name.rfind('/') + 1) == "halyard"; }
 
+// As in `answer=$(./solve)`. A shell that is making a pipeline has that end only while it runs.
+bool is_read_by_parent(const struct stat& pipe) {
+  const std::string folder = "/proc/" + std::to_string(getppid()) + "/fd/";
+  if (kernel_status_of(getppid()).value_or(KernelStatus{}).state != 'S') return false;
+  return std::ranges::any_of(numbers_in_folder(folder.c_str()), [&](int descriptor) {
+    const std::string path = folder + std::to_string(descriptor);
+    struct stat facts {};
+    return lstat(path.c_str(), &facts) == 0 && (facts.st_mode & S_IRUSR) != 0 && stat(path.c_str(), &facts) == 0 &&
+           facts.st_ino == pipe.st_ino && facts.st_dev == pipe.st_dev;
+  });
+}
+
 // A shell drops the status of any but the last command of a pipeline.
 bool is_in_a_pipeline() {
   struct stat output {};
-  return fstat(STDOUT_FILENO, &output) == 0 && S_ISFIFO(output.st_mode) && !LoneRanks::is_marked(STDOUT_FILENO);
+  return fstat(STDOUT_FILENO, &output) == 0 && S_ISFIFO(output.st_mode) && !LoneRanks::is_marked(STDOUT_FILENO) &&
+         !is_read_by_parent(output);
 }
 
 void report_loading(int count, char** arguments, char** variable) {

@@ -64,6 +64,19 @@ void InputListing::note_change(const std::filesystem::path& path, const timespec
   if (at > changed_at_) changed_at_ = at, changed_last_ = path;
 }
 
+void InputListing::note_history(const std::string& name, const struct stat& facts) {
+  const std::filesystem::path folder = path_of(name).parent_path();
+  if (folder.filename() == "__pycache__") {
+    has_bytecode_ = true;
+    return;
+  }
+  struct stat around {};
+  stat(folder.c_str(), &around);
+  history_ = {mix(history_.writings, number_of_name(name), facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec),
+              mix(history_.changes, facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec), mix(history_.links, facts.st_nlink),
+              mix(history_.folders, around.st_mtim.tv_sec, around.st_mtim.tv_nsec)};
+}
+
 // A new link may lead to an old file, and an old one through a new link.
 void InputListing::note_links(const std::filesystem::path& path, int depth) {
   std::error_code error;
@@ -88,11 +101,7 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
     outline_ = mix(outline_, number_of_name(name), facts.st_size, facts.st_ino, facts.st_ctim.tv_sec,
                    facts.st_ctim.tv_nsec, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
     stamp_ = mix(stamp_, outline_, facts.st_dev);
-    const bool is_bytecode = path.parent_path().filename() == "__pycache__";
-    has_bytecode_ |= is_bytecode;
-    if (!is_bytecode)
-      writings_ = mix(writings_, number_of_name(name), facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec,
-                      facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
+    note_history(name, facts);
   }
   if (S_ISREG(facts.st_mode)) note_change(path, facts.st_ctim);
   note_links(path);

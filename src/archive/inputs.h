@@ -2,6 +2,8 @@
 // digest alone, since times and inodes differ between hosts. journal/declared-inputs.md has the reasons.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <chrono>
 #include <filesystem>
 #include <optional>
@@ -49,8 +51,20 @@ class InputListing {
   uint64_t outline() const { return outline_; }
   // Of their devices too. It means something only on this machine, where it may save reading them again.
   uint64_t stamp() const { return stamp_; }
-  // Of their names, sizes and times, but for those that Python keeps in a __pycache__.
-  uint64_t writings() const { return writings_; }
+  // Digests of some facts of the files, but for those that Python keeps in a __pycache__.
+  struct History {
+    uint64_t writings = 0;  // names, sizes and times of writing
+    uint64_t changes = 0;   // times of any change
+    uint64_t links = 0;
+    uint64_t folders = 0;  // the times of writing of those that hold them
+
+    // A file that is moved away and back changes, and so does its folder. So it does for a hard link, which may be gone.
+    bool may_have_had_other_bytes_since(const History& earlier) const {
+      return writings != earlier.writings ||
+             (changes != earlier.changes && links == earlier.links && folders != earlier.folders);
+    }
+  };
+  const History& history() const { return history_; }
   bool has_bytecode() const { return has_bytecode_; }  // there are such
   std::chrono::system_clock::time_point changed_at() const { return changed_at_; }
   // Until a further change is sure to alter the stamp.
@@ -73,12 +87,14 @@ class InputListing {
 
   void list(const std::string& name, std::vector<std::pair<uint64_t, uint64_t>>& around);
   void note_change(const std::filesystem::path& path, const timespec& time);
+  void note_history(const std::string& name, const struct stat& facts);
   void note_links(const std::filesystem::path& path, int depth = 0);
   std::filesystem::path path_of(const std::string& name) const { return name.empty() ? path_ : path_ / name; }
 
   std::filesystem::path path_;
   std::vector<File> files_;
-  uint64_t bytes_ = 0, outline_ = 0, stamp_ = 0, writings_ = 0;
+  uint64_t bytes_ = 0, outline_ = 0, stamp_ = 0;
+  History history_;
   std::chrono::system_clock::time_point changed_at_;
   std::filesystem::path changed_last_;
   bool has_bytecode_ = false;

@@ -213,6 +213,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     storage_->odometer().pass(step);
     memory_.end_choices();
     if (is_new_step || calls_ == 0) step_clock_.note_step(session_.agent().recorder(), step, calls_ == 0);
+    if (calls_ == 0) collective_calls_before_ = group().count_calls().value_or(0);
     if (++calls_ == 2) session_.agent().bootstrap().report_milestone(Milestone::kStepping, step);
     const std::optional<Pacer::Order> order = pacer_->count_call();
     const uint64_t move = std::max(order ? order->move : 0, seat_->count_call(step, is_step));
@@ -273,7 +274,8 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
   const bool is_of_a_call = reason == Reason::kUsual || reason == Reason::kMove;
   // Files that members remove for each other are noted only while all stand still.
   const bool meets_for_files = is_of_a_call && are_files_shared_;
-  if (is_of_a_call) outcome_.collective_calls = group().count_calls();
+  if (const std::optional<uint64_t> made = group().count_calls(); made && is_of_a_call)
+    outcome_.collective_calls = *made - collective_calls_before_;
   if (reason != Reason::kLook) {
     const OwnWork work(session_);
     pacer_->on_save_began();

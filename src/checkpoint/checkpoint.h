@@ -93,7 +93,7 @@ class Checkpoint {
     RanksFiles::Words ranks_files{};
     Storage::Saved saved;
     int flush_error = 0;                         // any member's errno
-    std::optional<uint64_t> collective_calls{};  // on the group, as the save began
+    std::optional<uint64_t> collective_calls{};  // on the group, since the first call
     bool has_missed_barrier = false;
     bool have_same_siblings = false;
   };
@@ -128,6 +128,8 @@ class Checkpoint {
 
   std::atomic<uint64_t> present_step_ = 0;
   uint64_t calls_ = 0;
+  // As of the first of those. Members may rightly make a step's collective call on different sides of its step call.
+  uint64_t collective_calls_before_ = 0;
   StepClock step_clock_;
   std::optional<uint64_t> restored_step_;     // until the first step after it
   std::optional<uint64_t> step_in_hand_ = 0;  // the latest saved or restored, unless the steps have gone back since

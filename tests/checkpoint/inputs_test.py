@@ -344,7 +344,11 @@ class InputsOfSurveys(InputTest):
         script = "cat data/gain; echo; ! mkdir once 2>/dev/null || { cp data/gain old; echo 2 >data/gain; cp old data/gain; }"
         job = self.start("-c", script, program="sh", ranks=1, options="--tasks 1 --ranks-per-task 1 --restarts 1 --input data/gain")
         status, _, errors = self.outcome(job)
-        self.assertEqual((status, errors.count("data/gain was written to, moved or linked while the task ran; restarting")), (0, 1), errors)
+        self.assertEqual((status, errors.count("data/gain was written to or moved while the task ran; restarting")), (0, 1), errors)
+
+    def test_but_not_if_it_has_only_made_a_hard_link_to_it(self) -> None:
+        for script in "ln data/gain own-$HALYARD_TASK", "ln data/gain own; rm own":
+            self.lines(self.start("-c", script, program="sh", ranks=1, options="--tasks 2 --ranks-per-task 1 --input data/gain"))
 
     def test_a_done_task_stands_only_while_its_own_input_does(self) -> None:
         def survey(options: str = "", **variables: Any) -> Job:

@@ -112,18 +112,20 @@ class Cluster:
         index = None if as_spare else self.usual_index.get(machine)
         rendezvous = ",".join(f"{self.network[each].address}:{self.port}" for each in self.rendezvous)
         cap = ["prlimit", f"--nofile={self.shape.descriptors}"] * bool(self.shape.descriptors)
+        # The hosts of a survey must have one working directory. Each still has its own disk.
+        folder, checkpoints = (self.folder, self.disk(machine) / "checkpoints") if self.shape.tasks else (self.disk(machine), "checkpoints")
         command = [*self.network[machine].enter, *cap, *self.boot(), *WITHOUT_OVERRIDE, self.halyard, "run", "-n", self.shape.ranks,
                    *["--tasks", self.shape.tasks, "--ranks-per-task", self.shape.ranks_per_task,
                      "--event-log", self.folder / f"machine{machine}.events"] * bool(self.shape.tasks),
                    "--hosts", self.shape.hosts, *(["--spare"] if index is None else ["--host-index", index]),
                    "--rendezvous", rendezvous, "--restarts", self.shape.restarts, *self.shape.launcher_options,
-                   *["--checkpoint-dir", "checkpoints"] * self.shape.has_local_disks, "--", *self.client, self.folder,
+                   *["--checkpoint-dir", checkpoints] * self.shape.has_local_disks, "--", *self.client, self.folder,
                    *(f"{name}={int(value)}" for name, value in self.arguments.items())]
         log = self.folder / f"machine{machine}.log"
         with open(log, "a") as file:
             print(f"--- {time.time():.3f} job {self.job}, index {index}", file=file)
         # It gets no session of its own. The kernel may share a core out by sessions, and dozens of them would starve all else.
-        launcher = Started(command, self.environment | {"AUDIT_MACHINE": str(machine)}, log, cwd=self.disk(machine))
+        launcher = Started(command, self.environment | {"AUDIT_MACHINE": str(machine)}, log, cwd=folder)
         launcher.facts = {"machine": machine, "job": self.job, "spare": index is None, "at": time.time()}
         self.launchers[machine] = launcher
 

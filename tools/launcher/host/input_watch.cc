@@ -15,7 +15,7 @@ struct InputWatch::State {
   struct Watched {
     archive::Input input;
     uint64_t stamp = 0;  // at which it is known to have that digest; 0 if there is none
-    uint64_t writings = 0;
+    archive::InputListing::History history;
   };
 
   std::vector<Watched> inputs;
@@ -30,8 +30,10 @@ struct InputWatch::State {
   void look_at(Watched& each, Findings& found) const try {
     const std::string& path = each.input.path;
     const archive::InputListing listing(path);
+    const archive::InputListing::History before = std::exchange(each.history, listing.history());
+    const bool is_untouched = before.writings == each.history.writings && before.changes == each.history.changes;
     // Python writes those as it imports, and they change the digest.
-    if (listing.stamp() == each.stamp || (listing.has_bytecode() && listing.writings() == each.writings)) return;
+    if (listing.stamp() == each.stamp || (listing.has_bytecode() && is_untouched)) return;
     const bool has_settled = listing.time_to_settle() == 0s;
     const archive::InputSum sum = listing.read_share(0, 1, [] {});
     const bool is_same = sum.digest == each.input.sum.digest;
@@ -40,9 +42,9 @@ struct InputWatch::State {
       found.change =
           fmt::format("the input {} has changed since the survey began; put it back, and run the survey again",
                       listing.changed_file(each.input.sum, sum).value_or(path).c_str());
-    if (std::exchange(each.writings, listing.writings()) == listing.writings() || is_trusted) return;
+    if (!each.history.may_have_had_other_bytes_since(before) || is_trusted) return;
     ++found.disturbances;
-    found.disturbance = fmt::format("the input {} was written to, moved or linked while the task ran", path);
+    found.disturbance = fmt::format("the input {} was written to or moved while the task ran", path);
   } catch (const Error& error) {
     ++found.disturbances;
     found.disturbance = error.what();
@@ -68,7 +70,7 @@ InputWatch::InputWatch(const JobOptions& options, const Settings& settings) : st
   for (const archive::Input& input : options.surveyed_inputs) {
     const archive::InputListing listing(input.path);
     const bool is_as_read = std::ranges::count(settings.surveyed_inputs, listing.stamp(), &SurveyedInput::stamp) > 0;
-    state_->inputs.push_back({input, is_as_read ? listing.stamp() : 0, listing.writings()});
+    state_->inputs.push_back({input, is_as_read ? listing.stamp() : 0, listing.history()});
   }
   if (!state_->inputs.empty()) thread_ = start_thread("halyard-inputs", [state = state_] { state->run(); });
 }

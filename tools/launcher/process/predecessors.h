@@ -29,6 +29,7 @@ class Predecessors {
   // the script's affair, and so is its end by `timeout` once the rank's own program has come there. But such a status
   // counts if a pipeline has dropped it, or if it is the last of a script in which no program came there.
   std::optional<Failure> failure();
+  bool has_failed_for_good() { return judge_the_ended(), failure_.has_value(); }  // whatever the script runs next
   bool is_any_left_running();
 
  private:

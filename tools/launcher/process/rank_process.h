@@ -130,7 +130,7 @@ class RankProcess {
   const std::optional<MemberFailure>& member_failure() const { return member_failure_; }
   // One that had not joined has failed, and no other of the script's is running.
   bool has_lost_a_program() {
-    return stage_ == Stage::kOutside && predecessors_.failure() && !predecessors_.is_any_left_running();
+    return stage_ == Stage::kOutside && predecessors_.has_failed_for_good() && !predecessors_.is_any_left_running();
   }
   bool has_open_loop() const { return open_loops_ > 0; }
   // An earlier program of its script has left one, and had not finalized.

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
-#include <algorithm>
 #include <csignal>
 #include <sstream>
 #include <utility>
@@ -26,8 +25,11 @@ std::string name_of_running_program(pid_t pid) {
   const std::vector<std::string_view> words = split(line, '\0');
   std::string first(words.front());
   if (first.find("python", first.rfind('/') + 1) == std::string::npos) return first;
-  const auto script = std::find_if(words.begin() + 1, words.end(), [](auto word) { return !word.starts_with('-'); });
-  return script == words.end() ? first : std::string(*script);
+  for (size_t index = 1; index < words.size(); ++index) {
+    if (!words[index].starts_with('-')) return std::string(words[index]);
+    index += words[index] == "-W" || words[index] == "-X";  // each has a value
+  }
+  return first;
 }
 
 }  // namespace
