@@ -58,7 +58,8 @@ class InputListing {
     uint64_t links = 0;
     uint64_t folders = 0;  // the times of writing of those that hold them
 
-    // A file that is moved away and back changes, and so does its folder. So it does for a hard link, which may be gone.
+    // A file that is moved away and back changes, and so does its folder. So it does for a hard link, which may be
+    // gone.
     bool may_have_had_other_bytes_since(const History& earlier) const {
       return writings != earlier.writings ||
              (changes != earlier.changes && links == earlier.links && folders != earlier.folders);
