@@ -8,4 +8,6 @@
 
 **Fix.** Every option and operand refuses it, but for the program's own words.
 
+The same tester saw `checkpoint list` and `done` end with 0 though their output had met a full disk. They now fail.
+
 **Test.** `cli.Spellings`. **Cost.** A script that gave an empty value to mean none must leave the option out.

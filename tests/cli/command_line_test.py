@@ -1,6 +1,7 @@
 """The command's help, spellings and completion, and oshrun's options."""
 import os
 import subprocess
+import tempfile
 import unittest
 
 from harness import HANG_SECONDS, program
@@ -37,6 +38,13 @@ class Spellings(unittest.TestCase):
             self.assertIn("its value is empty", run("halyard", *words).stderr, words)
         for separator in [], ["--"]:
             self.assertEqual(run("halyard", "run", "-n", 1, *separator, "printf", "[%s]\\n", "").stdout, "[]\n")
+
+    def test_a_list_that_cannot_be_written_fails(self):
+        with tempfile.TemporaryDirectory() as folder:
+            self.assertEqual(run("halyard", "run", "-n", 1, "--tasks", 1, "--ranks-per-task", 1, "--checkpoint-dir", folder, "true").returncode, 0)
+            with open("/dev/full", "w") as full:
+                done = subprocess.run([program("halyard"), "checkpoint", "done", folder], stdout=full, stderr=subprocess.PIPE, text=True)
+            self.assertEqual((done.returncode, "cannot write" in done.stderr), (1, True), done.stderr)
 
     def test_a_benchmark_takes_np_and_sizes_with_a_b(self):
         self.assertIn('"bytes":2048', run("halyard", "bench", "halo", "-np", 2, "--bytes", "2KB", "--steps", 2, "--json").stdout)

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
+#include <stdexcept>
 #include <system_error>
 
 #include "base/text.h"
@@ -112,6 +113,8 @@ int main(int argc, char** argv) {
   try {
     if (argc == 2 && argv[1] == halyard::launcher::hostfile::kAwaitOrders) halyard::launcher::hostfile::await_orders();
     app.parse(argc, argv);
+    if (app.got_subcommand("checkpoint") && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0))
+      throw std::runtime_error("cannot write all of the output");  // a script may act on such a list
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageError;
   } catch (const std::exception& error) {
