@@ -5,7 +5,7 @@ The band can reach a shot through `partial`, a default, a closure, a global, an 
 
 | Option | Outcome |
 |---|---|
-| Digest the function's name and `partial`'s arguments | It misses six of the nine ways in `python.OtherFunctions`, by reading |
+| Digest the function's name and `partial`'s arguments | It misses seven of the ten ways in `python.OtherFunctions`, by reading |
 | Digest all that the function can reach | The inversion example's own scratch arrays differ in a replay, so it would be refused |
 | Compute the last saved sum again | Bands of 5 and of 7 iterations agree at sum 9, and differ at 5 and 6 |
 | Compute one round again where a digest differs | One round proves nothing of a batch of other shots. On other hosts its last bits may rightly differ, and shots would run at a step that the checkpoint has passed. |
@@ -26,7 +26,8 @@ A restart compares nothing, since it runs the same program. So the record has th
 The walk enters only the program's own code: the function's package, and any that is not installed. In an inversion with Devito's acoustic solver, run from Devito's sources, it entered Devito too, and took 0.5 to 3.7 s for 45,000 names.
 So a package of over 100 modules counts as a library. That leaves 270 names and 2 ms.
 
-**What it cannot see.** A library's object, but for its replacement and the arrays that it holds directly. A file or an environment variable that the work changes between sums. An edited constant of the set-up. A change of a few cells in large data.
+**What it cannot see.** A library's object, but for its replacement and the arrays that it holds directly. A file that the work changes between sums. A change of a few cells in large data.
+And an edited constant of the set-up, even if the shot works its band out from that: `known_bug.shot-picks-its-band-by-an-edited-constant`. A right twin prints that constant, or stops at it for a test. Only computing the sums again would tell them apart.
 A job of one rank cannot tell a clock from a parameter, so it needs `HALYARD_SAME_WORK` if the work sets a clock that a shot reads.
 
 ## What a tester broke

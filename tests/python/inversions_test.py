@@ -109,7 +109,7 @@ def invert():
     model, problem, replayed = 0.0, Problem(), 0
     for band in bands:
         own = config.band = table["band"] = problem.band = band
-        data[1::2] = band
+        data[1::2], os.environ["BAND"] = band, str(band)
         model -= 0.1 * shots.sum(FUNCTION, model)
         replayed += shots.is_replayed
     if halyard.rank() == 0:
@@ -121,6 +121,7 @@ WAYS_TO_GIVE_A_BAND = [
     "functools.partial(residual, band=band)", "lambda shot, model, band=band: residual(shot, model, band)",
     "lambda shot, model: residual(shot, model, own)", "lambda shot, model: residual(shot, model, band)",
     "lambda shot, model: residual(shot, model, config.band)", "lambda shot, model: residual(shot, model, data.T[0, 1])", "problem", "counted",
+    "lambda shot, model: residual(shot, model, int(os.environ['BAND']))",
     "(lambda shot, model: residual(shot, model, 1)) if band == 1 else (lambda shot, model: residual(shot, model, 8))"]
 
 
@@ -150,11 +151,12 @@ class OtherFunctions(Running):
 
     def test_clocks_counters_and_scratch_arrays_refuse_nothing(self) -> None:
         program = textwrap.dedent("""
-            import functools, logging
+            import functools, logging, weakref
             halyard.init(resilient=True)
             shots = halyard.Shots(4, directory="saved", description="noise", interval_steps=1)
             started, seconds, cache, log, calls = time.time(), [], {}, logging.getLogger(str(os.getpid())), 0
-            def one_shot(shot, model, scratch):
+            gone = weakref.proxy(set())
+            def one_shot(shot, model, scratch, gone=gone):
                 global calls
                 calls += 1
                 scratch[...] = cache.setdefault(shot, np.full(3, shot)) + model

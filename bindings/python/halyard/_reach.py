@@ -70,7 +70,7 @@ class Reach:
         self._values[name] = Value(zlib.crc32(data.encode() if isinstance(data, str) else data, earlier.digest), earlier.is_given)
 
     def _visit(self, name: str, value: Any, is_given: bool, depth: int) -> None:
-        if depth > _MOST_DEPTH:
+        if depth > _MOST_DEPTH or type(value) in weakref.ProxyTypes:  # one whose object has gone raises at any look
             return
         if isinstance(value, (np.ndarray, np.generic)):
             return None if name in self._skipped else self._visit_array(name, value, is_given, depth)
@@ -144,6 +144,8 @@ class Reach:
                 continue
         for variable in sorted(names & function.__globals__.keys()):
             yield variable, function.__globals__[variable], False
+        if not names.isdisjoint(("environ", "getenv")):
+            yield from ((f"${variable}", os.environ[variable], False) for variable in sorted(names & os.environ.keys()))
         for module in sorted((names & sys.modules.keys()) - function.__globals__.keys()):  # which it may import itself
             if self._is_own(module):
                 yield module, sys.modules[module], False
