@@ -51,6 +51,9 @@ Model testers of 04cf411e found these. The names have no prefix.
 | `left-branch-resumes-on-the-other-branchs-snapshots` | After a trial with `--resume-step`, the branch that was left reads the trial's snapshots, with status 0. | A file that this life never changes was taken to be unchanged by lost steps, but those were another job's. | In a new job, a saved file with another length or date counts as changed, unless the job's whole folder is another, as after a copy: `files.BetweenJobs`. The script is a shorter form of the tester's. |
 | `mpich-whole-snapshots-end-with-65`* | Snapshots by `MPI_File_write` through a view, or by `MPI_File_write_ordered`, end a right job with 65. | ROMIO reads the gaps and writes them back, and keeps its shared pointer in a file. | `MPI_File_open` has a hook, and a file that is opened only to write has no reads. A lock around the read would not do as a sign: a total has one too. The pointer's file is MPI's own. |
 
+**These fixes caused `earlier-builds-file-history-is-misread`,** which a model tester of 7f6724a6 found. They changed the layout of a save's history and gave it no tag, so one of 04cf411e was read as empty, and a loss passed with status 0.
+The new layout now has a tag, the first is still read, and a history that is cut short is a doubt (`SavedHistory` in `files_model`). The script is a shorter form of the tester's.
+
 **K29:** a rehearsal saw only the working directory. Each rank of its first run now lists the files that the watch saw it change, and those are compared wherever they lie (`rehearsal.OtherFindings`).
 It still tries only task 0 and 16 loops, as it says: each more costs a run.
 

@@ -55,7 +55,8 @@ void RanksFiles::note_recut(const archive::NotesOfParts& notes) {
   for (const auto& [member, bytes] : notes) {
     const std::optional<std::string> history = FileNotes::decode(bytes).value_or(FileNotes()).history;
     if (!history) continue;
-    for (const auto& [name, file] : SavedHistory::decode(*history).files)
+    const SavedHistory saved = SavedHistory::decode(*history).value_or(SavedHistory());
+    for (const auto& [name, file] : saved.files)
       if (member == 0)
         former_firsts_.insert(key_of_file(name));
       else if (file.note.has(WatchNote::kChangedInLoop) && file.note.stamp.exists())

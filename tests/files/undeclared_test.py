@@ -307,6 +307,15 @@ class ClearedByAnother(FilesTest):
             (self.folder / f"moved-{life}-{step}").touch()
         self.lines(job)
 
+    def test_or_take_several_folders_at_once(self) -> None:
+        self.snapshots(after="step == 7 and halyard.incarnation() == 0 and hold('moved')", writer="0")
+        job = self.job("11")
+        job.await_matches("holding", 1)
+        for step in range(4):
+            shutil.rmtree(self.folder / f"out/{step}")
+        (self.folder / "moved").touch()
+        self.lines(job)
+
     def test_a_wrapper_that_clears_them_while_steps_remove_other_files(self) -> None:
         self.snapshots(after="open(f'dump-{step}', 'w').close(), pathlib.Path(f'dump-{step - 1}').unlink(missing_ok=True)")
         script = f"if [ $HALYARD_RANK = 0 ]; then rm -rf out; fi; exec {PYTHON} main.py"

@@ -29,7 +29,9 @@ void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved
   restored_ = {.is_of_this_job = is_of_this_job};
   for (const auto& [member, bytes] : saved) {
     FileNotes notes = FileNotes::decode(bytes).value_or(FileNotes());
-    restored_->merge(notes.history ? SavedHistory::decode(*notes.history) : SavedHistory::of_old_notes(notes.files));
+    const auto history = notes.history ? SavedHistory::decode(*notes.history) : SavedHistory::of_old_notes(notes.files);
+    if (!history) found_.doubts.emplace(kNameOfUnwatchedFiles, FileDoubt::kUnwatched);
+    restored_->merge(history.value_or(SavedHistory()));
     merge_notes(notes.files, found_.files);
     found_.doubts.merge(notes.doubts);
     found_.is_of_step_call &= notes.is_of_step_call;

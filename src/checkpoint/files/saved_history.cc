@@ -1,9 +1,27 @@
 #include "checkpoint/files/saved_history.h"
 
+#include <algorithm>
+#include <cstddef>
+
 #include "archive/sealed_block.h"
 #include "base/digest.h"
 
 namespace halyard::checkpoint {
+
+namespace {
+
+// The first layout began with its tick instead. It had one flag for all forms, no folder, and nothing of links.
+constexpr uint64_t kSecondLayout = UINT64_MAX;
+
+Deeds deeds_of_first_layout(archive::ValueReader& reader) {
+  const auto words = reader.get<std::array<std::byte, offsetof(Deeds, linked_write_tick)>>();
+  Deeds deeds;
+  std::ranges::copy(words, writable_bytes_of(deeds).begin());
+  if (deeds.first_read) deeds.marks |= Deeds::kReadNothing;  // it may have
+  return deeds;
+}
+
+}  // namespace
 
 uint64_t form_of_name(std::string name) {
   std::erase_if(name, [](char letter) { return letter >= '0' && letter <= '9'; });
@@ -35,11 +53,10 @@ std::string SavedHistory::encode() const {
     static_assert(std::has_unique_object_representations_v<Value>);
     bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
   };
-  put(std::array<uint64_t, 2>{tick, lacks_files});
+  put(std::array<uint64_t, 4>{kSecondLayout, tick, lacks_files, folder});
   put(uint64_t{thinned.size()});
   for (const uint64_t form : thinned) put(form);
   put(start);
-  put(folder);
   put(uint64_t{inputs.size()});
   for (const auto& [key, version] : inputs) put(std::array{key, version});
   put(uint64_t{files.size()});
@@ -56,28 +73,34 @@ std::string SavedHistory::encode() const {
   return bytes;
 }
 
-SavedHistory SavedHistory::decode(const std::string& bytes) {
+std::optional<SavedHistory> SavedHistory::decode(const std::string& bytes) {
   archive::ValueReader reader(std::as_bytes(std::span(bytes)));
   const auto for_each_item = [&](auto get_item) {
     for (auto left = reader.get<uint64_t>(); left > 0 && !reader.has_overrun(); --left) get_item();
   };
-  const auto [tick, lacks_files] = reader.get<std::array<uint64_t, 2>>();
-  SavedHistory saved{tick, lacks_files != 0};
-  for_each_item([&] { saved.thinned.insert(reader.get<uint64_t>()); });
+  const auto first = reader.get<uint64_t>();
+  const bool is_first_layout = first != kSecondLayout;
+  SavedHistory saved{.tick = is_first_layout ? first : reader.get<uint64_t>()};
+  saved.lacks_files = reader.get<uint64_t>() != 0;
+  const bool thins_all = is_first_layout && reader.get<uint64_t>() != 0;
+  if (!is_first_layout) saved.folder = reader.get<uint64_t>();
+  if (!is_first_layout) for_each_item([&] { saved.thinned.insert(reader.get<uint64_t>()); });
   saved.start = reader.get<WorkStart>();
-  saved.folder = reader.get<uint64_t>();
   for_each_item([&] {
     const auto [key, version] = reader.get<std::array<uint64_t, 2>>();
     saved.inputs[key] = version;
   });
   for_each_item([&] {
-    File& file = saved.files[reader.get_text()];
+    const std::string name = reader.get_text();
+    if (thins_all) saved.thinned.insert(form_of_name(name));
+    File& file = saved.files[name];
     file.note = reader.get<WatchNote>();
     for_each_item([&] {
       Deeds& deeds = file.story[reader.get<Era>()];
-      deeds = reader.get<Deeds>();
+      deeds = is_first_layout ? deeds_of_first_layout(reader) : reader.get<Deeds>();
     });
   });
+  if (reader.has_overrun()) return std::nullopt;
   return saved;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -59,7 +60,8 @@ struct SavedHistory {
   // Adds another member's, after a recut.
   void merge(SavedHistory other);
   std::string encode() const;
-  static SavedHistory decode(const std::string& bytes);
+  // Nothing if it is of no layout that this release knows.
+  static std::optional<SavedHistory> decode(const std::string& bytes);
   // 0.3.0 noted too little for a proof, but what it noted can still show a loss.
   static SavedHistory of_old_notes(const std::map<std::string, FileNote>& notes);
 };

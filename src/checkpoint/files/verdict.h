@@ -30,7 +30,8 @@ struct Sight {
 // Of two calls that have replaced or removed a file, the one that proves more.
 Sight earlier_whole(const Sight& one, const Sight& other);
 
-// What some ranks have done to one file in one era. A tick is the latest of its kind, or 0.
+// What some ranks have done to one file in one era. A tick is the latest of its kind, or 0. Checkpoints have it as it
+// is, so marks keep their numbers, and new words go at its end.
 struct Deeds {
   enum Mark : uint64_t {
     // What the life's first call has found:
@@ -45,22 +46,22 @@ struct Deeds {
     kUnlike = 1 << 7,
     kGone = 1 << 8,  // or shorter
     kElsewhere = 1 << 9,
-    kPrivate = 1 << 10,       // its name is that life's own
-    kEmptiedEarly = 1 << 11,  // before the skip, which may have passed steps that wrote it and had no room for a note
-    kAltered = 1 << 23,       // it has been written since the save, perhaps by no code that this life repeats
+    kPrivate = 1 << 10,  // its name is that life's own
+    kEmptiedEarly = 1 << 19,  // before the skip, which may have passed steps that wrote it and had no room for a note
+    kAltered = 1 << 20,  // it has been written since the save, perhaps by no code that this life repeats
     // What the calls have done:
-    kReplaced = 1 << 12,
-    kRemoved = 1 << 13,
-    kUpdated = 1 << 14,
-    kAppended = 1 << 15,
-    kCleared = 1 << 16,  // removed just after the restore of a save by hand, which may be before that save's point
-    kOpenedToAppend = 1 << 17,
-    kReadInSteps = 1 << 18,
-    kReadNothing = 1 << 19,  // the first read has found it missing or empty
+    kReplaced = 1 << 11,
+    kRemoved = 1 << 12,
+    kUpdated = 1 << 13,
+    kAppended = 1 << 14,
+    kCleared = 1 << 15,  // removed just after the restore of a save by hand, which may be before that save's point
+    kOpenedToAppend = 1 << 16,
+    kReadInSteps = 1 << 17,
+    kReadNothing = 1 << 21,  // the first read has found it missing or empty
     // What the whole job knows:
-    kExempt = 1 << 20,   // it is declared or ignored
-    kThinned = 1 << 21,  // steps remove earlier steps' files with such names, so lost ones may have removed it
-    kMissing = 1 << 22,  // by now
+    kExempt = 1 << 18,   // it is declared or ignored
+    kThinned = 1 << 22,  // steps remove earlier steps' files with such names, so lost ones may have removed it
+    kMissing = 1 << 23,  // by now
   };
   static constexpr uint64_t kOfReaders =
       kUntouched | kFoundMissing | kFoundEmpty | kReadInSteps | kReadNothing | kThinned;

@@ -144,12 +144,12 @@ size_t Job::begin_loop(size_t loop, size_t at) {
   if (loop > 0)
     for (FileHistory& rank : ranks_) rank.end_steps(loop - 1);
   const bool restores = loop < saves_.size();
-  if (restores) tick_ = std::max(tick_, SavedHistory::decode(saves_[loop].notes[0]).tick + 1);
+  if (restores) tick_ = std::max(tick_, SavedHistory::decode(saves_[loop].notes[0]).value().tick + 1);
   look();
   ++tick_;
   for (size_t rank = 0; rank < ranks_.size(); ++rank) {
     ranks_[rank].begin_steps(loop, tick_);
-    if (restores) ranks_[rank].skip(SavedHistory::decode(saves_[loop].notes.at(rank)), tick_, false);
+    if (restores) ranks_[rank].skip(SavedHistory::decode(saves_[loop].notes.at(rank)).value(), tick_, false);
   }
   ++tick_;
   if (restores) sum_ = saves_[loop].sum;
