@@ -127,7 +127,8 @@ std::string describe_doubt(const std::string& name, FileDoubt doubt) {
     return "what has gone through a pipe from popen may be lost, or be there twice; write that file yourself, and open "
            "it with halyard_file_open";
   if (name == kNameOfUnwatchedFiles)
-    return "Halyard may have missed files that repeated code has changed, since too many were opened between two steps, two other tools watch those calls, or a later release has saved; open fewer, or leave a tool out";
+    return "Halyard may have missed files that repeated code has changed, since too many were opened between two "
+           "steps, two other tools watch those calls, or a later release has saved; open fewer, or leave a tool out";
   return fmt::format("the file '{}' {}", name, what_and_cure(doubt));
 }
 

@@ -46,9 +46,9 @@ struct Deeds {
     kUnlike = 1 << 7,
     kGone = 1 << 8,  // or shorter
     kElsewhere = 1 << 9,
-    kPrivate = 1 << 10,  // its name is that life's own
+    kPrivate = 1 << 10,       // its name is that life's own
     kEmptiedEarly = 1 << 19,  // before the skip, which may have passed steps that wrote it and had no room for a note
-    kAltered = 1 << 20,  // it has been written since the save, perhaps by no code that this life repeats
+    kAltered = 1 << 20,       // it has been written since the save, perhaps by no code that this life repeats
     // What the calls have done:
     kReplaced = 1 << 11,
     kRemoved = 1 << 12,
