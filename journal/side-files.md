@@ -57,6 +57,8 @@ A save reads and syncs a changed file on the program's thread. A file that a ste
 A member's log also shows whether its steps remove files that it has not written. If one does, and one has closed declared files, they meet at each save as for symmetric memory, and once more at the point.
 Other jobs pay three words in the vote. If a member writes to another's file, [a changed one is not taken back](bugs/what-lies-around-a-declared-file.md#found-in-those-fixes-and-in-the-new-rule-for-closed-files). Pooling the members' logs in place of a meeting would wait for nobody, but a file that goes before its first save has no link, so its bytes would be lost all the same.
 
+6,000 steps in Python that each close a file on a tmpfs, with a save after every ten, took 5.7 to 7.9 s before this rule and the marks below, and 5.1 to 8.3 s with them. That is six runs each on a busy machine, half of them with a `directory`.
+
 ## Side files of other work
 
 A job that ends well must not delete what an interrupted one needs, and must not leave a file for each job that was killed before its first save.

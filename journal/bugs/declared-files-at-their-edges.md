@@ -1,12 +1,17 @@
 # Declared files go wrong at the edges of the side files
 
-A model found these, testing 670f650a, the first commit with side files. Each showed in at least 3 of 3 runs, and its control passed. All but the first are fixed, and their scripts are the tests `fixed_bug.NAME`.
+A model found these, testing 670f650a, the first commit with side files. Each showed in at least 3 of 3 runs, and its control passed. All but `declared-hand-only` are fixed, and their scripts are the tests `fixed_bug.NAME`.
 
 ## Open, with no fix
 
 [`declared-hand-only`](../../tests/open/declared/declared-hand-only.py), by hand only: a loop with no step calls opens its report after the restore. Its checkpoint of 0.3.0 resumes with status 65, though the file is right.
 Two programs leave the same checkpoint and side file, and write the same bytes after the restore: one whose first new line is a step's, and one in which it is a heading with a date. No call lies between, so one of them must be named, or get other bytes with status 0.
 That the new bytes do not begin as the file does would pass this script, whose lines are `0` and `10`, but no real report. The changelog has the cure, which works with the old checkpoint too: open the file before the restore.
+
+## Open, with no cause yet
+
+`known_bug.files.dated_files_of_a_destroyed_loop` is seed 502363 of the random programs, the only bad one of its 2,000. A destroyed loop writes closed files with dates in them, and three kills come on changing numbers of ranks.
+The job names two files as lost and ends with 65, though they are right. Each start writes other bytes there, and presumably one version goes while an earlier job's checkpoint still notes it.
 
 ## Fixed by one rule for closed files, and one for side files
 

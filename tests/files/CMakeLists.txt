@@ -26,6 +26,8 @@ endforeach()
 add_executable(files_player player.c)
 target_link_libraries(files_player PRIVATE halyard)
 files_tests(random_test.py RandomPrograms RandomPowerCuts)
+halyard_known_bug(files.dated_files_of_a_destroyed_loop SOMETIMES SHOWS "had bytes at the checkpoint" TRIGGER dies
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/random_test.py OpenBug)
 files_tests(undeclared_test.py InDoubt NotInDoubt OpenedBySteps ClearedByAnother PowerCut AtTheExit)
 files_tests(containers_test.py RowsAdded RowsSet KeptOpen WriteAheadLog)
 files_tests(safe_test.py WholeFiles Shared CoarseDates SameNames Scratch Lost Harmless)

@@ -178,6 +178,15 @@ class RandomPrograms(unittest.TestCase):
         self.assertIsNone(Case(501258, "resize").objection())
 
 
+class OpenBug(unittest.TestCase):
+    def test(self) -> None:
+        """Without the argument `dies`, the faults are left out."""
+        case = Case(502363, "resize")
+        if "dies" not in sys.argv:
+            case.program = re.sub(r"fault \w+ \d+ @\S* ", "", case.program)
+        self.assertIsNone(case.objection())
+
+
 class RandomPowerCuts(unittest.TestCase):
     def test_each_ends_as_a_calm_run_does(self) -> None:
         try:
@@ -191,4 +200,4 @@ class RandomPowerCuts(unittest.TestCase):
 if __name__ == "__main__":
     if any(word.startswith("RandomPowerCuts") for word in sys.argv):
         enter_private_namespaces()
-    unittest.main()
+    unittest.main(argv=[word for word in sys.argv if word != "dies"])
