@@ -26,6 +26,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
+- [With no finalize, right snapshots that ranks share end a restarted job with 65](what-counts-as-done.md#at-the-edges-of-those-fixes)
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [One host's network ended a job, or was reported late](one-bad-host-and-the-network.md)
 - [An upgrade of 0.2.0's checkpoints blocks a job that 0.2.0 resumes](upgrades-that-block-a-job.md)

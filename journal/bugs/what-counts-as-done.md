@@ -70,3 +70,4 @@ Another model found that these right programs failed by those fixes.
 | [`handled-error-makes-mpi-deserted`](../../tests/open/endings/handled-error-makes-mpi-deserted.sh) | A handled error failed the rank once a later plain MPI program ran. | A status that the script's next job would have excused was taken as final. | Only a final one counts there. |
 | [`hard-link-to-an-input-fails-every-task`](../../tests/open/endings/hard-link-to-an-input-fails-every-task.sh) | Tasks that link their `--input` were all given up. | A link changes the time of change. | As in the row on a moved input. |
 | [`killed-python-monitor-fails-the-script`](../../tests/open/endings/killed-python-monitor-fails-the-script.sh) | A killed `python3 -W ignore monitor.py` failed the next Python program. | Both were known as `ignore`. | The values of Python's options are skipped. |
+| [`shared-snapshots-with-no-finalize-end-with-65`](../../tests/open/endings/shared-snapshots-with-no-finalize-end-with-65.sh) | Snapshots that one rank makes and all fill are right after a restart, but with no `halyard_finalize` the job ends with 65. | At its exit a rank has only its own log, which lacks the file's making. | **Open.** The message names the cure. The ranks could keep their joint verdict from the loop's end for that. To undo the judging would bring back lost snapshots with status 0. |

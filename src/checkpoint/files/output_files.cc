@@ -277,6 +277,7 @@ void OutputFiles::at_exit(int status) {
   if (has_failed_) return;
   // A job may succeed with no halyard_finalize, and each rank must then judge by its own log.
   const bool is_last_word = !is_finalized_ && (has_aborted_with_0_ || (loops_.empty() && watch_.has_gone_back()));
+  const size_t earlier_doubts = doubts_.all().size();
   const std::optional<Error> error = error_of([&] {
     if (is_last_word && watch_.has_gone_back()) watch_.look(see_open_files());
     if (is_last_word) declared_.finalize(), watch_.judge(nullptr, true);
@@ -287,6 +288,9 @@ void OutputFiles::at_exit(int status) {
   if (error) std::fprintf(stderr, "halyard: %s\n", error->what());
   if (!is_finalized_ && !is_last_word && !error) return;
   doubts_.announce(nullptr);
+  if (is_last_word && doubts_.all().size() > earlier_doubts)
+    std::fputs("halyard: a file that several ranks write can be shown to be right only if they call halyard_finalize\n",
+               stderr);
   lock.unlock();
   if (error || doubts_.is_status_owed()) std::exit(kFileInDoubtStatus);
 }
