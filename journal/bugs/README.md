@@ -7,6 +7,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
+- [`--resume-step`, `--redo` and drains go wrong at the edges of their fixes](choices-at-their-edges.md)
 - [A later job's sums can differ in what no mark shows](../knowing-a-sum-by-its-function.md)
 - [A recut filled ghost cells that stood for nothing](recut-fills-unused-ghost-cells.md)
 - [Undeclared files pass, or fail, at the edges of the proof](undeclared-files-at-their-edges.md)
