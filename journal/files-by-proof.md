@@ -51,6 +51,7 @@ Calls on one machine are ordered by its steady clock. Across machines a read fol
 | 3 | Two ranks and two kills | |
 
 It leaves out [two kinds of history](bugs/undeclared-files-at-their-edges.md#still-open): two hosts with dates that never change, and a folder's move that misses a file which the rank has never heard of.
+It tries links only with three operations, since four show a bug that is open.
 Of the rest, no wrong history is unnamed, and no right one of whole files is named. These were our wrong guesses, each of which it refuted within seconds:
 
 | Guess | Counter-example |
@@ -97,4 +98,4 @@ By reading, and not measured: a restore asks for the stamp of each noted file, w
 An outermost loop's end and `halyard_finalize` each take one more round of the whole job.
 Some right programs newly end with 65 after a restart, which [the changelog](../CHANGELOG.md) lists. Of the 237 judged random programs among seeds 0 to 299, 35 were right but named, and none was wrong and unnamed.
 
-**The code did not shrink,** as we had hoped. The guesses were about 1,350 lines, and the history, the verdict, the pooling and the tracking of descriptors are more.
+**The code did not shrink,** as we had hoped, and folders, links and hosts have since added some 600 lines. The guesses were about 1,350 lines, and the history, the verdict, the pooling and the tracking of descriptors are more.

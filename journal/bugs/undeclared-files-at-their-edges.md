@@ -1,6 +1,6 @@
 # Undeclared files passed, or failed, at the edges of the proof
 
-A model found these, by reading and then testing [the rebuilt watch](../files-by-proof.md) at 6b79bc46. Each showed in 4 of 4 runs, and its control passed. All but [one](#still-open) are fixed.
+A model found these, by reading and then testing [the rebuilt watch](../files-by-proof.md) at 6b79bc46. Each showed in 4 of 4 runs, and its control passed. All but [one](#still-open) are fixed, and the model has found another.
 Each name is that of [a script](../../tests/open/README.md), after `undeclared-`, and a star marks one that 0.3.0 got right. `tests/files/edges_test.py` has other triggers of the same rules.
 
 ## A wrong result with status 0
@@ -64,6 +64,9 @@ It still tries only task 0 and 16 loops, as it says: each more costs a run.
 **`scratch-database-fails`:** each step opens a scratch database, which SQLite reads before it writes, and removes it. A kill before a save has noted that name gives 65.
 No log of the restarted job can pass it. Another program finds an older database there at step 0, uses its rows and removes it. After the same kill it makes the same calls, finds the same files, and is wrong: `files.Databases` has it.
 Only the lost life knew which it was, and it would have to make that durable before each removal, which is more than a hook may do. So a calm run warns, and the message has the cure: remove the file first.
+
+**`link-is-broken`,** which the model found with four operations: a file has two names, and is written in place. The set-up or a lost step removes one, so the repeated write reaches only the other, and the status is 0.
+The rule for links looks only at the writes that find a link. Following each name by its inode failed too, as above. Untried: to note that a file had two names at the save, and doubt both if one is written.
 
 These have no script:
 
