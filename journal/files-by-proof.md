@@ -51,7 +51,7 @@ Calls on one machine are ordered by its steady clock. Across machines a read fol
 | 3 | Two ranks and two kills | |
 
 It leaves out [two kinds of history](bugs/undeclared-files-at-their-edges.md#still-open): two hosts with dates that never change, and a folder's move that misses a file which the rank has never heard of.
-It tries links only with three operations, since four show a bug that is open.
+It tries links and folders only with three operations, since four show two bugs that are open.
 Of the rest, no wrong history is unnamed, and no right one of whole files is named. These were our wrong guesses, each of which it refuted within seconds:
 
 | Guess | Counter-example |
@@ -66,6 +66,8 @@ Of the rest, no wrong history is unnamed, and no right one of whole files is nam
 | A rename that fails changes nothing | A lost life had read a stale file, and so renamed one that a calm run lacks. |
 
 The last shows the argument's premise: which calls a step makes must not depend on stale data that a life read and never saved.
+
+With the rules for folders, links and hosts, 7,500 new random programs of whole files all ended with 0. Of 8,000 that do anything to files, none was wrong and unnamed.
 
 ## What cannot be seen
 

@@ -1,6 +1,6 @@
 # Undeclared files passed, or failed, at the edges of the proof
 
-A model found these, by reading and then testing [the rebuilt watch](../files-by-proof.md) at 6b79bc46. Each showed in 4 of 4 runs, and its control passed. All but [one](#still-open) are fixed, and the model has found another.
+A model found these, by reading and then testing [the rebuilt watch](../files-by-proof.md) at 6b79bc46. Each showed in 4 of 4 runs, and its control passed. All but [one](#still-open) are fixed, and the model has found others.
 Each name is that of [a script](../../tests/open/README.md), after `undeclared-`, and a star marks one that 0.3.0 got right. `tests/files/edges_test.py` has other triggers of the same rules.
 
 ## A wrong result with status 0
@@ -70,6 +70,7 @@ The rule for links looks only at the writes that find a link. Following each nam
 
 These have no script:
 
+- Steps remove a file and make it again, it is saved, and a lost step moves its folder. The repeated move lacks it, which is excused since steps remove such names. The model found this with four operations, and two loops or two kills.
 - On a file system with whole seconds, one host reads a stale file and another changes and then replaces it, all within the second in which a lost step wrote it. The dates cannot order those.
 - A folder is moved that lacks a file of which the moving rank has never heard, or a wrapper clears snapshots of a form that steps remove too. Both are [choices that no call shows](../files-by-proof.md#what-cannot-be-seen).
 - A file of `halyard_file_add` keeps the rows of a trial from an earlier step. It is exempt from the watch, since lost steps change it too.

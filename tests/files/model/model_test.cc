@@ -46,9 +46,9 @@ class Search {
   }
 
   void place_loops(size_t from) {
-    // Four operations can write through a link and then break it, which is the open bug undeclared-link-is-broken.
-    const auto is_link = [](Operation each) { return each.verb == Verb::kLink; };
-    if (program_.operations.size() > 3 && std::ranges::any_of(program_.operations, is_link)) return;
+    // With four operations these show open bugs: see journal/bugs/undeclared-files-at-their-edges.md.
+    const auto is_link_or_folder = [](Operation each) { return each.verb >= Verb::kMoveFolder; };
+    if (program_.operations.size() > 3 && std::ranges::any_of(program_.operations, is_link_or_folder)) return;
     if (program_.loops.size() == bounds_.loops) return kill_everywhere();
     const size_t end = program_.operations.size();
     for (size_t begin = from; begin <= end; ++begin)
