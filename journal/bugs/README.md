@@ -27,6 +27,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
+- [Shrinking, drains and stuck saves go wrong at the edges of their fixes](shapes-at-their-edges.md)
 - [With no finalize, right snapshots that ranks share end a restarted job with 65](what-counts-as-done.md#at-the-edges-of-those-fixes)
 - [Declared files go wrong at the edges of the side files](declared-files-at-their-edges.md)
 - [One host's network ended a job, or was reported late](one-bad-host-and-the-network.md)
