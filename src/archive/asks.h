@@ -19,7 +19,7 @@ struct Ask {
   uint64_t job = 0;
   uint64_t name = 0;          // see name_in_asks
   uint64_t step = 0;          // or the tasks of ask_to_redo
-  uint64_t is_withdrawn = 0;  // that job has come to the object, and was refused
+  uint64_t is_withdrawn = 0;  // that job was refused at an object that it had named
 
   auto operator<=>(const Ask&) const = default;
 };

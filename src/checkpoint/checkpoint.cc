@@ -90,7 +90,7 @@ uint64_t Checkpoint::restore(Use use) try {
                                         storage_ && !session_.is_broken() ? shape_named_by(storage_->misfit()) : Fd());
   if (error.status() != HALYARD_NO_CHECKPOINT && error.status() != HALYARD_PEER_FAILED) {
     files_.put_back();
-    if (storage_) storage_->withdraw_ask();
+    if (storage_) storage_->withdraw_asks();
   }
   throw;
 }

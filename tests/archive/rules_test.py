@@ -119,6 +119,13 @@ class Choices(Test):
             self.assert_refused(self.job(), "an earlier job had --resume-step second:3")
             self.assertEqual(self.job("second:4").restores("second"), [4])
 
+    def test_a_job_that_is_refused_at_its_first_step_asks_nothing_of_its_second(self) -> None:
+        for place, second in itertools.product(["local", "shared"], [3, 4]):
+            self.begin(LATER, place)
+            self.job()
+            self.assert_refused(self.job(f"first:3,second:{second}"), "no such checkpoint")
+            self.assertEqual(self.job().restores("second"), [6])
+
     def test_a_step_with_no_name_is_not_that_of_a_loop_that_is_only_one_ranks_first(self) -> None:
         self.begin([["first", 7, 2], ["second", 7, 2]], "shared", ranks=3, subgroup=1)
         self.job()

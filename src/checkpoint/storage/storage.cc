@@ -81,18 +81,23 @@ void Storage::follow_choices_in(const archive::SharedDirectory& files) {
   wish_.own_choice = std::max(wish_.own_choice, date_of_job(files.asks(), wish_.job));
 }
 
-void Storage::withdraw_ask() {
+// A survey goes on with its other tasks, so their asks stand.
+void Storage::withdraw_asks() {
   if (!wish_.has_step || (has_accepted_ && !has_unrecorded_choice_)) return;
-  const std::string listed =
-      archive::name_on_local_disks(session_.agent().settings().task.value_or(0), session_.stored().object);
-  archive::Ask ask = latest_ask(own_asks_, archive::name_in_asks(options_.full_name()), archive::name_in_asks(listed));
-  if (ask.date == 0) return;
-  ask.date = std::max(archive::date_of_choice(), ask_.date + 1);
-  ask.is_withdrawn = true;
-  notify({.kind = StoreRequest::Kind::kAskAt, .ask = ask});
+  const auto task = session_.agent().settings().task;
+  const std::string listed = archive::name_on_local_disks(task.value_or(0), session_.stored().object);
+  const archive::Ask own =
+      latest_ask(own_asks_, archive::name_in_asks(options_.full_name()), archive::name_in_asks(listed));
+  if (own.date == 0) return;
+  archive::Asks asks = task ? archive::Asks{own} : own_asks_;
+  for (archive::Ask& ask : asks) {
+    ask.date = std::max({archive::date_of_choice(), ask_.date + 1, wish_.own_choice + 1});
+    ask.is_withdrawn = true;
+    notify({.kind = StoreRequest::Kind::kAskAt, .ask = ask});
+  }
   if (options_.directory.empty() || session_.group().members().self() != 0) return;
-  const auto note = [ask, directory = options_.directory](Files&, auto&) {
-    archive::if_possible([&] { archive::note_asks(directory, {&ask, 1}); });
+  const auto note = [asks, directory = options_.directory](Files&, auto&) {
+    archive::if_possible([&] { archive::note_asks(directory, asks); });
   };
   error_of([&] { directory_.run(note); });
 }
