@@ -15,4 +15,6 @@
 **The same in a shared `directory`.** If the loop around it had saved nothing, nothing refused the new description. The upgrade now records the outer loops in each inner manifest, where their own files show them beyond doubt.
 Otherwise a job with a description around the object is refused, unless it has `HALYARD_SAME_WORK=on`. `archive.upgrade.OtherWork` and `checkpoint.OldInnerLoopOfAnotherModel` test that.
 
-**What has no fix.** Format 3 does not record the outer description. So inner files that 0.2.0 itself wrote for several inputs on one local disk cannot be told apart.
+**Several inputs on one local disk (K25).** Format 3 does not record the outer description, and this page said that such inner files cannot be told apart. But each names the run of its job.
+An inner checkpoint is now taken only if that job also saved the described loop around it. Otherwise it starts afresh with a warning, unless the job has `HALYARD_SAME_WORK=on`.
+That costs one inner loop, if the old job had been resumed and had not saved the outer loop since. The test is another case of `archive.later.Format3`.
