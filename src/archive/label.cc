@@ -15,6 +15,13 @@ bool is_ancestor(const Label& earlier, const Label& later) {
          (includes(later.point) || std::ranges::any_of(later.ancestry, includes));
 }
 
+bool is_upgraded_copy(const Label& in_directory, const Label& on_disks) {
+  const auto progress = [](const Label& each) {
+    return std::tie(each.point.count, each.step, each.distance, each.choice, each.chosen_step);
+  };
+  return on_disks.job == 0 && in_directory.point != on_disks.point && progress(in_directory) == progress(on_disks);
+}
+
 PackedLabel PackedLabel::of(const std::optional<Label>& label) {
   if (!label) return {};
   const auto& [work, job, point, step, distance, choice, chosen_step, ancestry] = *label;
@@ -67,6 +74,13 @@ Timeline Timeline::after(const Label& restored, uint64_t job, uint64_t id) {
   start.ancestry.insert(start.ancestry.begin(), restored.point);
   start.ancestry.resize(std::min(start.ancestry.size(), kMostTimelines));
   return timeline;
+}
+
+void Timeline::follow_copy(const Label& copy) {
+  std::vector<Point>& ancestry = start_.ancestry;
+  ancestry.insert(ancestry.begin() + 1, copy.point);
+  ancestry.insert(ancestry.end(), copy.ancestry.begin(), copy.ancestry.end());
+  ancestry.resize(std::min(ancestry.size(), kMostTimelines));
 }
 
 void Timeline::follow_choice(uint64_t choice, uint64_t chosen_step) {

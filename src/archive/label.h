@@ -61,6 +61,10 @@ bool is_ancestor(const Label& earlier, const Label& later);
 // label has that date_of_choice in place of a chosen step, or 0 if it is not known.
 inline bool began_after(const Label& label, uint64_t choice) { return label.choice == 0 && label.chosen_step > choice; }
 
+// Whether they are one checkpoint, which an upgrade has labelled in a directory and on local disks apart. Two branches
+// may agree as far, but neither then has more work, and no earlier version would have kept both.
+bool is_upgraded_copy(const Label& in_directory, const Label& on_disks);
+
 // A label of one size, for messages that are sent as they lie in memory. All zeros stand for none.
 struct PackedLabel {
   static PackedLabel of(const std::optional<Label>& label);
@@ -96,6 +100,8 @@ class Timeline {
   static Timeline afresh(uint64_t job, uint64_t id, uint64_t date = 0);
   static Timeline after(const Label& restored, uint64_t job, uint64_t id);
 
+  // It descends from that copy of what was restored too.
+  void follow_copy(const Label& copy);
   // Its checkpoints then beat those of every branch that has only earlier choices.
   void follow_choice(uint64_t choice, uint64_t chosen_step);
   // The same for one that was made of another object. A step that was chosen of this one is still remembered.

@@ -10,7 +10,7 @@ namespace halyard::archive {
 namespace {
 
 bool holds_work_of(const Label& chosen, const Label& other) {
-  return other.point == chosen.point || is_ancestor(other, chosen) || other.distance == 0;
+  return other.point == chosen.point || is_ancestor(other, chosen) || other.distance == 0 || is_upgraded_copy(other, chosen);
 }
 
 class Resumer {
@@ -78,7 +78,9 @@ bool Resumer::find() {
   HALYARD_ASSERT(!is_whole || offer_.label);
   Rival rival{.committed = known_to_hosts()};
   if (is_whole) rival.label = offer_.label;
-  if (read_directory(rival)) return true;
+  const Held* best = history_.best(wish_, rival);
+  const bool is_copy = rival.label && best && is_upgraded_copy(best->label.value(), *rival.label);
+  if (!is_copy && read_directory(rival)) return true;
   if (is_whole)
     result_.label = offer_.label;
   else if (history_.best(wish_))
@@ -204,6 +206,9 @@ void Resumer::begin_timeline() {
   const std::optional<Label>& label = result_.label;
   result_.timeline = label ? Timeline::after(*label, wish_.job, quest_.timeline)
                            : Timeline::afresh(wish_.job, quest_.timeline, quest_.clock);
+  for (const Held& each : history_.held())
+    if (label && !result_.is_from_directory && each.standing == Held::Standing::kUsable && is_upgraded_copy(each.label.value(), *label))
+      result_.timeline.follow_copy(each.label.value());
   const bool is_asked = label && precedes_ask(*label, wish_);
   result_.is_chosen_step = is_asked || (label && wish_.has_step && label->step == wish_.step);
   const bool is_choice = label && result_.is_chosen_step && label->job != wish_.job;
