@@ -11,6 +11,8 @@
 | `slow-clock-keeps-a-rejected-later-loop` | One host was an hour ahead during `second:40`. A later `main:40` kept what `second` had saved. | A choice's number was the latest of the members' dates. | A place dates each ask after all that it has, and a choice takes its ask's date. |
 | `wrong-date-of-every-host-reorders-choices` | The same with one host, and with `--redo`. The fixer wrote it, since the one above passes if only host 0 is asked for the date. | As above. | As above. |
 | `redo-is-refused-for-the-checkpoints-that-it-ignores` | A mended program with a larger state or a new description was given up. So was a task whose old files were empty. | The directory was checked against the object before the choice was applied. A file with no label counted as wanted. | Only what the choice has not left is checked. A fresh start's note has the highest count that it leaves. |
+| `step-of-a-later-program-is-forgotten` | The fixer found it by reading. A job with `backward:40` was stopped after `forward`, and in the next, `backward` took its step 50. | The ask was only in the first program's directory. | That program hands the asks that it finds to its launcher. |
+| `refused-resume-step-binds-later-jobs`, of a model that tested 7f6724a6. Its test is in `archive.rules.Choices`. | After `a:7,b:7` was refused at `a`, every plain job failed at `b`. | Only the refused object's ask was withdrawn. | All are, but for those of a survey's other tasks. |
 | `requeued-job-with-two-chosen-steps-is-refused` | The second requeue of `main:100,second:40` ended with 1. | The new choice of `main` overwrote the chosen step in the labels of `second`. | A choice that is only carried keeps that step. |
 
 **Cost.** A job with either option asks its store once for each ask, in each process. `--redo` leaves an empty file for each range of tasks in each place. Launchers' applications and the record have 12 bytes more, and the list.

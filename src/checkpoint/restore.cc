@@ -181,7 +181,7 @@ void Checkpoint::Restore::accept() {
   const bool goes_on = loaded_.state || starts_;
   if (goes_on) storage_.accept(loaded_);
   object_.registry_.choices.note(storage_.choice());
-  object_.registry_.choices.learn(storage_.asks_in_directory());
+  storage_.pass_on(object_.registry_.choices.learn(storage_.asks_in_directory()));
   if (loaded_.state && session_.stored().is_same_work) {
     object_.task_ = std::make_unique<BackgroundTask>(object_.messenger_, "halyard-disk",
                                                      [&storage = storage_] { storage.note_same_work(); });

@@ -85,10 +85,13 @@ archive::Asks Choices::own_asks(const Session& session) {
   return own;
 }
 
-void Choices::learn(const archive::Asks& asks) {
+archive::Asks Choices::learn(const archive::Asks& asks) {
   const std::lock_guard lock(mutex_);
+  archive::Asks news;
   for (const archive::Ask& each : asks)
-    if (std::ranges::count(asks_, each) == 0) asks_.push_back(each);
+    if (std::ranges::count(asks_, each) == 0) news.push_back(each);
+  asks_.insert(asks_.end(), news.begin(), news.end());
+  return news;
 }
 
 uint64_t Choices::latest() const {

@@ -40,7 +40,8 @@ class Choices {
   archive::Ask agree_on_ask(Agreement& agreement, const Session& session, const Options& options);
   // Those of this job, for a directory that is yet to hear of them.
   archive::Asks own_asks(const Session& session);
-  void learn(const archive::Asks& asks);
+  // Returns those that are new to this process.
+  archive::Asks learn(const archive::Asks& asks);
   void note(uint64_t choice);
   uint64_t latest() const;
 

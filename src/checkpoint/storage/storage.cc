@@ -81,6 +81,12 @@ void Storage::follow_choices_in(const archive::SharedDirectory& files) {
   wish_.own_choice = std::max(wish_.own_choice, date_of_job(files.asks(), wish_.job));
 }
 
+// A --checkpoint-dir has them already.
+void Storage::pass_on(const archive::Asks& asks) const {
+  if (session_.launch().disk != 0 || session_.agent().settings().task || session_.group().members().self() != 0) return;
+  for (const archive::Ask& ask : asks) notify({.kind = StoreRequest::Kind::kAskAt, .ask = ask});
+}
+
 // A survey goes on with its other tasks, so their asks stand.
 void Storage::withdraw_asks() {
   if (!wish_.has_step || (has_accepted_ && !has_unrecorded_choice_)) return;

@@ -90,6 +90,8 @@ class Storage {
   // Before the first `load`, alike at every member.
   void set_wish(const WishVote& vote, archive::Asks own_asks);
   archive::Asks asks_in_directory() const { return directory_.files() ? directory_.files()->asks() : archive::Asks(); }
+  // To the next program of a script, which may have another directory.
+  void pass_on(const archive::Asks& asks) const;
   // The job has been refused, so what it has asked is not left for the next one.
   void withdraw_asks();
   // Finds the checkpoint that the rule prefers, which is the same at every member, and begins a timeline after it.

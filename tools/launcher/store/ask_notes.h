@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "archive/asks.h"
 #include "launcher/store/store.h"
 
@@ -42,6 +44,8 @@ class AskNotes {
  private:
   void note(std::span<const archive::Ask> asks) try {
     if (!directory_.empty()) on_disk_ = note_asks(directory_, asks);
+    for (const archive::Ask& each : asks)
+      if (directory_.empty() && std::ranges::count(in_memory_, each) == 0) in_memory_.push_back(each);
     has_read_ = true;
   } catch (const std::system_error& error) {
     if (!asks.empty()) error_ = error.what();  // the search reports a disk that cannot be read

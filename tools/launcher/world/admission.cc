@@ -211,9 +211,11 @@ void Admission::welcome(Welcome::Kind kind) {
   }
 }
 
-void Admission::note_choices(const archive::Wish& followed) {
-  choices_.has_met_chosen_object |= followed.has_step != 0;
-  choices_.latest = std::max(choices_.latest, followed.least_choice);
+void Admission::note_choices(const StoreRequest& request) {
+  choices_.job_has_asks |= request.ask.date != 0;
+  if (request.kind != StoreRequest::Kind::kAccept) return;
+  choices_.has_met_chosen_object |= request.wish.has_step != 0;
+  choices_.latest = std::max(choices_.latest, request.wish.least_choice);
 }
 
 void Admission::refuse_as_overdue(RankProcess& process) {

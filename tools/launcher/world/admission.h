@@ -4,9 +4,10 @@
 
 #include <set>
 
-#include "archive/rule.h"
+
 #include "bootstrap/control.h"
 #include "bootstrap/launcher_page.h"
+#include "bootstrap/store_protocol.h"
 #include "launcher/host/host.h"
 
 namespace halyard::launcher {
@@ -22,7 +23,7 @@ class Admission {
   void update(bool may_admit);
   void refuse_as_overdue(RankProcess& process);
   // For the next program of the ranks' script.
-  void note_choices(const archive::Wish& followed);
+  void note_choices(const StoreRequest& request);
   void enter_barrier(Bytes puts) { gather_.contribute(mesh::Topic::kPmi, std::move(puts)); }
   void enter_fence(Bytes data);
 

@@ -586,7 +586,7 @@ void WorldPart::on_store_request(const RankProcess& process, Fd socket) {
   const bool runs_once = !run_->start.can_restart && host_.options.checkpoint_dir.empty();
   StoreRequest request;
   const bool is_read = recv(socket.get(), &request, sizeof request, MSG_PEEK | MSG_DONTWAIT) == sizeof request;
-  if (is_read && request.kind == StoreRequest::Kind::kAccept) run_->admission.note_choices(request.wish);
+  if (is_read) run_->admission.note_choices(request);
   if (!runs_once && is_read && request.object != 0 &&
       run_->job_of_object.emplace(request.object, job).first->second != job)
     return run_->fault_finder.on_reused_identity(process);
