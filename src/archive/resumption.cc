@@ -10,7 +10,8 @@ namespace halyard::archive {
 namespace {
 
 bool holds_work_of(const Label& chosen, const Label& other) {
-  return other.point == chosen.point || is_ancestor(other, chosen) || other.distance == 0 || is_upgraded_copy(other, chosen);
+  return other.point == chosen.point || is_ancestor(other, chosen) || other.distance == 0 ||
+         is_upgraded_copy(other, chosen);
 }
 
 class Resumer {
@@ -207,7 +208,8 @@ void Resumer::begin_timeline() {
   result_.timeline = label ? Timeline::after(*label, wish_.job, quest_.timeline)
                            : Timeline::afresh(wish_.job, quest_.timeline, quest_.clock);
   for (const Held& each : history_.held())
-    if (label && !result_.is_from_directory && each.standing == Held::Standing::kUsable && is_upgraded_copy(each.label.value(), *label))
+    if (label && !result_.is_from_directory && each.standing == Held::Standing::kUsable &&
+        is_upgraded_copy(each.label.value(), *label))
       result_.timeline.follow_copy(each.label.value());
   const bool is_asked = label && precedes_ask(*label, wish_);
   result_.is_chosen_step = is_asked || (label && wish_.has_step && label->step == wish_.step);

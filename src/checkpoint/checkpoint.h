@@ -146,7 +146,7 @@ class Checkpoint {
   bool may_never_save_ = false;
   bool has_reported_break_ = false;
   bool ignores_blocks_ = false;
-  uint64_t run_in_format_3_ = 0;     // by its latest restore
+  uint64_t run_in_format_3_ = 0;      // by its latest restore
   bool is_from_earlier_job_ = false;  // likewise
   bool is_error_of_flush_ = false;    // `save_error_`
 

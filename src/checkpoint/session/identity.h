@@ -29,7 +29,7 @@ struct StoredIdentity {
   CommandIdentity command;
   uint64_t outer = 0;                  // as in archive::Manifest
   std::array<uint64_t, 2> commands{};  // the least and greatest of the members' `command_digest`
-  uint64_t run_in_format_3 = 0;  // as in Place
+  uint64_t run_in_format_3 = 0;        // as in Place
 
   // Of a checkpoint with that StoreAnswer::run_in_format_3.
   bool may_be_of_other_description(uint64_t run) const {

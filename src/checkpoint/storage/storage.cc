@@ -355,7 +355,10 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   compresses_ = answer.has_disk == 0 && options_.directory.empty() && session_.launch().hosts > 1 &&
                 !codec::best_kernels().is_emulated;
   if (session_.stored().may_be_of_other_description(answer.run_in_format_3)) {
-    session_.warn(fmt::format("'{}' starts afresh, since an earlier version saved its step {} in a job that may have had another description around it", options_.full_name(), answer.step));
+    session_.warn(
+        fmt::format("'{}' starts afresh, since an earlier version saved its step {} in a job that may have had another "
+                    "description around it",
+                    options_.full_name(), answer.step));
     return {.count = answer.count};
   }
   if (answer.found == Found::kOfOtherRanks) {

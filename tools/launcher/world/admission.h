@@ -4,7 +4,6 @@
 
 #include <set>
 
-
 #include "bootstrap/control.h"
 #include "bootstrap/launcher_page.h"
 #include "bootstrap/store_protocol.h"
