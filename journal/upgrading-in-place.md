@@ -38,7 +38,7 @@ The direction is the one thing that a single file cannot show. It takes two save
 successive counts do. That is a guess, so it never overrules a timeline: a loop that went back and then saved more often leaves such a pair too. `OldLabel` tests both.
 An object's latest checkpoint is converted first, so an upgrade that is killed still has the one before to compare it with.
 
-The same old checkpoint has other timelines in a shared directory than on local disks, since the two numbered their runs apart. A job with both may thus warn of another branch until one is removed.
+The same old checkpoint has other timelines in a shared directory than on local disks, since the two numbered their runs apart. A job with both [takes them for copies](bugs/upgrades-that-block-a-job.md#fixed).
 
 ## What running code keeps
 

@@ -20,3 +20,6 @@ A job that finds an intruder's checkpoint now warns.
 **Tests.** `Twins.*` and `spares.TwinInADirectory`.
 
 **Cost.** An empty file, a descriptor for each object, and four lock queries for each save by one rank.
+
+**Weighed for that (K35), and not tested.** Each open object could touch a file that names the launch and the job, which a newcomer would watch as it does a claim. Every opening would then make, list and remove a file,
+and a job that follows a killed one would wait 4 s more. What it would prevent is small: a twin removes only ancestors of its own later saves.
