@@ -94,12 +94,12 @@ class Format3(Test):
     def test_but_not_from_the_files_of_another_job(self) -> None:
         self.unpack_and_upgrade("described-disk-of-format-3", "described")
         disk = self.folder / "described"
-        inner = next(disk.glob("*/*step-4*")).name.split("-")[1]
-        for file in list(disk.glob(f"*/*-{inner}-*")):
-            file.unlink()
-        for file in self.folder.glob(f"job/*/*/*-{inner}-*"):
-            (disk / file.parent.name).mkdir(exist_ok=True)
-            shutil.copy(file, disk / file.parent.name)
+        for inner in {file.name.split("-")[1] for file in disk.glob("*/*step-4*")}:
+            for file in list(disk.glob(f"*/*-{inner}-*")):
+                file.unlink()
+            for file in self.folder.glob(f"job/*/*/*-{inner}-*"):
+                (disk / file.parent.name).mkdir(exist_ok=True)
+                shutil.copy(file, disk / file.parent.name)
         said = self.run_described("one model")
         self.assertNotIn("inner from", said)
         for line in "outer from 2", "may have had another description", *map(result_of, range(3)):
