@@ -15,6 +15,8 @@
 **The same in a shared `directory`.** If the loop around it had saved nothing, nothing refused the new description. The upgrade now records the outer loops in each inner manifest, where their own files show them beyond doubt.
 Otherwise a job with a description around the object is refused, unless it has `HALYARD_SAME_WORK=on`. `archive.upgrade.OtherWork` and `checkpoint.OldInnerLoopOfAnotherModel` test that.
 
-**Several inputs on one local disk (K25).** Format 3 does not record the outer description, and this page said that such inner files cannot be told apart. But each names the run of its job.
-An inner checkpoint is now taken only if that job also saved the described loop around it. Otherwise it starts afresh with a warning, unless the job has `HALYARD_SAME_WORK=on`.
-That costs one inner loop, if the old job had been resumed and had not saved the outer loop since. The test is another case of `archive.later.Format3`.
+**What has no fix.** Format 3 does not record the outer description. So inner files that 0.2.0 itself wrote for several inputs on one local disk cannot be told apart.
+
+**Tried for that (K25).** Each file does name the run of its job. [A trial](../trials/inner-loop-of-the-same-run.patch) takes an inner checkpoint only if that job also saved the described loop around it, and otherwise starts it afresh with a warning.
+Its own test passed, with another job's files on the disk. But it failed `archive.upgrade.InnerLoopsAndTasks`, where a sound inner loop has another run than the loop around it, and must resume. The run alone cannot tell those two apart.
+Untried: apply it only where the disk also has an outer loop of that other run.

@@ -145,9 +145,9 @@ struct StoreAnswer {
   // Of a restore: the best of the object's other checkpoints that is no ancestor of that, whether or not it is whole,
   // or fits the wish.
   archive::PackedLabel passed_over{};
-  uint64_t run_in_format_3 = 0;  // of a restore: that of the job which saved it, if it is of that format
-  uint64_t is_finished = 0;      // of a restore: some disk that has this checkpoint marks it so, as for kIsFinished
-  uint64_t step_time = 0;        // of a restore: as in the object's latest kSave on this host
+  uint32_t is_of_format_3 = 0;
+  uint32_t is_finished = 0;  // of a restore: some disk that has this checkpoint marks it so, as for kIsFinished
+  uint64_t step_time = 0;    // of a restore: as in the object's latest kSave on this host
   // Of a restore: the memory that this host has yet to take for shards, in hundredths of one part.
   uint64_t shards_to_come = 0;
   archive::Ask ask{};              // of kAskAt

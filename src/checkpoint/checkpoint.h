@@ -44,7 +44,7 @@ class Checkpoint {
   uint64_t stored_object() const { return session_.stored().object; }
   bool is_same_work() const { return session_.stored().is_same_work; }
   bool is_from_earlier_job() const { return is_from_earlier_job_; }
-  uint64_t run_in_format_3() const { return run_in_format_3_; }
+  bool is_from_format_3() const { return is_from_format_3_; }
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
   void note_change(ByteView range) { memory_.note_change(range); }
@@ -146,7 +146,7 @@ class Checkpoint {
   bool may_never_save_ = false;
   bool has_reported_break_ = false;
   bool ignores_blocks_ = false;
-  uint64_t run_in_format_3_ = 0;      // by its latest restore
+  bool is_from_format_3_ = false;     // by its latest restore
   bool is_from_earlier_job_ = false;  // likewise
   bool is_error_of_flush_ = false;    // `save_error_`
 

@@ -25,7 +25,6 @@ IdentityVote::IdentityVote(const Session& session, const Options& options)
   program_ = programs_.greatest;
   outer_names_ = options.place.names;
   has_new_description_ = options.place.has_new_description;
-  run_in_format_3_ = options.place.run_in_format_3;
   outer_descriptions_ = options.place.descriptions;
   command_ = std::bit_cast<CommandWords>(options.command);
 }
@@ -82,8 +81,7 @@ StoredIdentity IdentityVote::result(const Session& session, const Options& optio
       .name = mix(members, digest(std::as_bytes(std::span<const char>(options.full_name()))), outer_names_),
       .command = std::bit_cast<CommandIdentity>(command_),
       .outer = is_inner ? mix(outer_names_, outer_descriptions_) : 0,
-      .commands = {commands_.least(), commands_.greatest},
-      .run_in_format_3 = run_in_format_3_};
+      .commands = {commands_.least(), commands_.greatest}};
 }
 
 }  // namespace halyard::checkpoint

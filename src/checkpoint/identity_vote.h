@@ -29,7 +29,6 @@ class IdentityVote {
   uint64_t outer_names_ = 0;
   uint64_t outer_descriptions_ = 0;
   uint64_t has_new_description_ = 0;
-  uint64_t run_in_format_3_ = 0;
   CommandWords command_{};
 };
 

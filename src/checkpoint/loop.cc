@@ -24,7 +24,7 @@ std::optional<uint64_t> Loop::next(int outcome) {
   const std::optional<Error> error = error_of([&] {
     if (!was_in_body) {
       checkpoint_.restore(Checkpoint::Use::kInLoop);
-      identities_.enter_body(step, checkpoint_.options(), checkpoint_.stored_object(), checkpoint_.run_in_format_3());
+      identities_.enter_body(step, checkpoint_.options(), checkpoint_.stored_object(), checkpoint_.is_from_format_3());
       phase_ = Phase::kInBody;
       has_begun_ = true;
       bootstrap.report({.kind = Report::Kind::kLoopBegun}, {});

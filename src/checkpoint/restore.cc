@@ -189,7 +189,7 @@ void Checkpoint::Restore::accept() {
   }
   resumption_.accept();
   object_.info_.origin = loaded_.origin;
-  object_.run_in_format_3_ = loaded_.run_in_format_3;
+  object_.is_from_format_3_ = loaded_.is_of_format_3;
   object_.step_in_hand_ = object_.present_step_ = loaded_.state ? loaded_.step : 0;
   object_.restored_step_ = goes_on ? object_.step_in_hand_ : std::nullopt;
   if (is_lost() && !starts_) agreement_.wait_until_all_know();

@@ -91,20 +91,6 @@ class Format3(Test):
     def test_an_inner_loop_resumes_with_a_described_loop_around_it(self) -> None:
         self.assert_resumes(self.run_described("one model"))
 
-    def test_but_not_from_the_files_of_another_job(self) -> None:
-        self.unpack_and_upgrade("described-disk-of-format-3", "described")
-        disk = self.folder / "described"
-        for inner in {file.name.split("-")[1] for file in disk.glob("*/*step-4*")}:
-            for file in list(disk.glob(f"*/*-{inner}-*")):
-                file.unlink()
-            for file in self.folder.glob(f"job/*/*/*-{inner}-*"):
-                (disk / file.parent.name).mkdir(exist_ok=True)
-                shutil.copy(file, disk / file.parent.name)
-        said = self.run_described("one model")
-        self.assertNotIn("inner from", said)
-        for line in "outer from 2", "may have had another description", *map(result_of, range(3)):
-            self.assertIn(line, said)
-
     def test_it_starts_afresh_inside_a_loop_of_another_description_and_leaves_the_files(self) -> None:
         self.assertNotIn(" from ", self.run_described("another model", success=False, STOP="1"))
         self.assert_resumes(self.run_described("another model"))

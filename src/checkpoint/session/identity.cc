@@ -43,8 +43,7 @@ Place Identities::place_here(std::optional<uint64_t> task) const {
     place.text += fmt::format(".step-{}", place.outer_step);
     place.names = mix(place.names, digest_of(outer.name));
     if (!outer.description.empty()) place.descriptions = mix(place.descriptions, digest_of(outer.description));
-    place.has_new_description = body.run_in_format_3 == 0 && (place.has_new_description || !outer.description.empty());
-    if (!outer.description.empty()) place.run_in_format_3 = body.run_in_format_3;
+    place.has_new_description = !body.is_from_format_3 && (place.has_new_description || !outer.description.empty());
   }
   return place;
 }
@@ -69,9 +68,9 @@ void Identities::claim(const Options& options, uint64_t members) {
 bool Identities::has_gone_past_a_loop() { return has_claimed_after_a_loop; }
 
 void Identities::enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object,
-                            uint64_t run_in_format_3) {
+                            bool is_from_format_3) {
   const std::lock_guard lock(mutex_);
-  bodies_.push_back({std::this_thread::get_id(), &step, &options, stored_object, run_in_format_3});
+  bodies_.push_back({std::this_thread::get_id(), &step, &options, stored_object, is_from_format_3});
 }
 
 void Identities::leave_body(const std::atomic<uint64_t>& step) {

@@ -29,12 +29,6 @@ struct StoredIdentity {
   CommandIdentity command;
   uint64_t outer = 0;                  // as in archive::Manifest
   std::array<uint64_t, 2> commands{};  // the least and greatest of the members' `command_digest`
-  uint64_t run_in_format_3 = 0;        // as in Place
-
-  // Of a checkpoint with that StoreAnswer::run_in_format_3.
-  bool may_be_of_other_description(uint64_t run) const {
-    return run != 0 && run_in_format_3 != 0 && run != run_in_format_3 && !is_same_work;
-  }
 };
 
 // The task, and the loops, in which an object was made.
@@ -48,8 +42,6 @@ struct Place {
   // An inner loop's files of format 3 do not say which descriptions were around it. Only a loop that has resumed from
   // that format itself shows that they were the present ones, as far in as its own.
   bool has_new_description = false;
-  // And only for the job that had saved that loop, since another may have used the disk with another description.
-  uint64_t run_in_format_3 = 0;
   std::string outermost{};  // that loop's name
 };
 
@@ -97,7 +89,7 @@ class Identities {
   static bool has_gone_past_a_loop();
   // `step` is the loop's present one, and stands for the loop.
   void enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object,
-                  uint64_t run_in_format_3);
+                  bool is_from_format_3);
   void leave_body(const std::atomic<uint64_t>& step);
 
  private:
@@ -106,7 +98,7 @@ class Identities {
     const std::atomic<uint64_t>* step;
     const Options* options;
     uint64_t stored_object;
-    uint64_t run_in_format_3;
+    bool is_from_format_3;
   };
 
   mutable std::mutex mutex_;

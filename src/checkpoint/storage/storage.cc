@@ -342,7 +342,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
                 .step = answer.step,
                 .label = answer.label.unpacked(),
                 .passed_over = answer.passed_over.unpacked(),
-                .run_in_format_3 = answer.run_in_format_3,
+                .is_of_format_3 = answer.is_of_format_3 != 0,
                 .is_forgotten = answer.found == Found::kForgotten,
                 .loss = answer.reason.data(),
                 .is_sample = answer.found == Found::kSample};
@@ -354,13 +354,6 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   expects_two_snapshots_ = answer.found == Found::kNothing && answer.has_disk == 0;
   compresses_ = answer.has_disk == 0 && options_.directory.empty() && session_.launch().hosts > 1 &&
                 !codec::best_kernels().is_emulated;
-  if (session_.stored().may_be_of_other_description(answer.run_in_format_3)) {
-    session_.warn(
-        fmt::format("'{}' starts afresh, since an earlier version saved its step {} in a job that may have had another "
-                    "description around it",
-                    options_.full_name(), answer.step));
-    return {.count = answer.count};
-  }
   if (answer.found == Found::kOfOtherRanks) {
     loaded.origin = HALYARD_ORIGIN_MEMORY, loaded.state = ByteView(), loaded.is_unwritten = answer.on_disk == 0;
     loaded.members = answer.members, loaded.needs_recut = true;

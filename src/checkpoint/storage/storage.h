@@ -29,7 +29,7 @@ class Storage {
     std::optional<archive::Label> passed_over;  // as in StoreAnswer
     bool is_from_files = false;                 // of the program's directory
     bool continues_store = false;               // it is the checkpoint that the store has, or descends from that
-    uint64_t run_in_format_3 = 0;               // as in StoreAnswer
+    bool is_of_format_3 = false;                // and from the store
     bool is_unwritten = false;                  // it is not on the disk where the user wants it; alike at every member
     bool records_choice = false;                // and no step may be taken until it is
     bool is_finished = false;                   // as in StoreAnswer

@@ -30,7 +30,7 @@ StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_
   answer.step = checkpoint.step;
   answer.members = checkpoint.members;
   if (checkpoint.has_label()) answer.label = archive::PackedLabel::of(checkpoint.label);
-  if (!checkpoint.command.is_known()) answer.run_in_format_3 = checkpoint.id.stamp.run;
+  answer.is_of_format_3 = !checkpoint.command.is_known();
   return answer;
 }
 
