@@ -41,6 +41,7 @@ class Resumer {
   void warn_of_damage(const Label& chosen);
   void warn_of_branches(const Label& chosen);
   void begin_timeline();
+  bool is_asked_step(const Label& label) const { return precedes_ask(label, wish_) && label.step == wish_.asked_step; }
 
   const Quest& quest_;
   const Wish& wish_ = quest_.wish;
@@ -185,7 +186,7 @@ void Resumer::warn_of_branches(const Label& chosen) {
   };
   if (wish_.has_step && std::ranges::any_of(history_.held(), is_twin))
     result_.warnings.push_back(describe_two_of_a_step(quest_.directory, chosen.step));
-  if (precedes_ask(chosen, wish_))
+  if (is_asked_step(chosen))
     result_.warnings.push_back(fmt::format(
         "'{}' goes back to step {}, which --resume-step has chosen in an earlier job that ended too soon to do so",
         quest_.name, chosen.step));
@@ -211,7 +212,7 @@ void Resumer::begin_timeline() {
     if (label && !result_.is_from_directory && each.standing == Held::Standing::kUsable &&
         is_upgraded_copy(each.label.value(), *label))
       result_.timeline.follow_copy(each.label.value());
-  const bool is_asked = label && precedes_ask(*label, wish_);
+  const bool is_asked = label && is_asked_step(*label);
   result_.is_chosen_step = is_asked || (label && wish_.has_step && label->step == wish_.step);
   const bool is_choice = label && result_.is_chosen_step && label->job != wish_.job;
   if (is_choice)

@@ -25,15 +25,19 @@ std::vector<size_t> best_first(std::span<const Label> labels) {
   return order;
 }
 
-enum class Fit { kOwnSave, kChosenStep, kAfterTheSameChoice, kAny, kAskedStep, kNone };
+enum class Fit { kOwnSave, kChosenStep, kAfterTheSameChoice, kAny, kAskedStep, kAfterTheSameAsk, kNone };
 
 Fit fit_of(const Label& label, const Wish& wish) {
   if (label.job == wish.job && wish.job != 0) return Fit::kOwnSave;
-  if (precedes_ask(label, wish))
-    return label.step == wish.asked_step && wish.least_choice <= wish.asked_at ? Fit::kAskedStep : Fit::kNone;
+  const auto has_gone_on_from = [&](uint64_t step) { return label.choice != 0 && label.chosen_step == step; };
+  if (precedes_ask(label, wish)) {
+    if (label.step == wish.asked_step && wish.least_choice <= wish.asked_at) return Fit::kAskedStep;
+    // A job that is requeued asks again for what it has done.
+    return has_gone_on_from(wish.asked_step) && label.choice >= wish.least_choice ? Fit::kAfterTheSameAsk : Fit::kNone;
+  }
   if (!wish.has_step) return label.choice >= wish.least_choice ? Fit::kAny : Fit::kNone;
   if (label.step == wish.step) return Fit::kChosenStep;
-  return label.choice != 0 && label.chosen_step == wish.step ? Fit::kAfterTheSameChoice : Fit::kNone;
+  return has_gone_on_from(wish.step) ? Fit::kAfterTheSameChoice : Fit::kNone;
 }
 
 }  // namespace

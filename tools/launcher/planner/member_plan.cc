@@ -36,7 +36,9 @@ bool is_last_relay(const Situation& situation, Token host) {
 }
 
 bool has_room(const Situation& situation) {
-  return situation.record.has_tasks() ? fits_a_task(situation.record) : lay_out(situation) || may_shrink(situation);
+  if (situation.record.has_tasks()) return fits_a_task(situation.record);
+  // Only a save shows that the state can be cut anew.
+  return lay_out(situation) || (situation.record.recut.has_saved && may_shrink(situation));
 }
 
 // A host whose ranks have all finished may go while the others run on. With notice it first waits for the job's status.
