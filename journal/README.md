@@ -19,6 +19,7 @@ describe the old one, which commit d20d084 has.
 | [restarts](restarts.md) | How does a host restart its ranks, and what does that cost? |
 | [deleting-recovery-in-place](deleting-recovery-in-place.md) | What went from the library? |
 | [removed-tests](removed-tests.md) | Which tests went, and are their ports as strict? |
+| [second-fixes-since-0.3.0](second-fixes-since-0.3.0.md) | What did the second fixes after 0.3.0 leave open, and who checked their tests? |
 | [first-fixes-since-0.3.0](first-fixes-since-0.3.0.md) | What did the first fixes after 0.3.0 leave open, and who checked their tests? |
 | [weakened-tests](weakened-tests.md) | What did an independent review make of the tests that were weakened? |
 | [narrowed-promises](narrowed-promises.md) | Could the stronger words of three promises be made true? |

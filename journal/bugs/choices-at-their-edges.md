@@ -22,3 +22,6 @@ An *ask* is the note on disk of a job's `--resume-step` or `--redo`.
 
 Two depend on an order. `later-start-drops-a-redo` passed once with its hosts the other way round, and `two-drains-take-the-last-relay` with its drains so.
 The latter is a race: at the same order it showed in 5 runs of 6, and in the other the drain of the relay was rightly refused.
+
+**Fixed: `requeued-choice-refuses-the-next-job`.** If the asked step has gone, a checkpoint that has gone on from that same step now meets the ask, as it meets the option itself.
+To date the requeued job's saves anew was the other way, but its later loops would then start afresh.

@@ -10,3 +10,5 @@ Each has a script in `tests/open/reshaped`, and the expected failure `known_bug.
 | `stuck-save-ends-a-healthy-group` | 2 | With `HALYARD_STEP_TIMEOUT` and no `--restarts`, one group's save function hangs. Another group, which keeps stepping, is killed after `HALYARD_GRACE` (P46). | `find_standstill` returns `find_stuck_save` first, even with no restarts. |
 | `probe-file-ends-a-smaller-job-with-65` | 2 | The one rank that owns a cell writes `probe-STEP` whole. Killed on 4 ranks and resumed on 3, the job ends with 65, though every file is right (P94, P131). | `RanksFiles::doubt_mixed_sets` takes any file that member 0 has not written for one of a set with a file for each rank. |
 | `drain-in-a-long-stage-repeats-steps` | 3 | An outer loop has a short stage and then a long one, with an inner loop. A drain in that waits all of `HALYARD_STARTUP_TIMEOUT`, and then restarts with no save, so inner steps are repeated (P149). | `Moves::Seat::is_worth_awaiting` judges by the outer loop's previous step, however long the present one has lasted. |
+
+**Fixed: `early-drain-ends-a-rigid-job`.** A drain counts on shrinking only once a save has shown that the state can be cut anew.
